@@ -18,3 +18,5 @@ Only an answer to a packet of the node proves that the CONNACK was read. A PUBLI
 Waiting for such an answer would end the session of every client that subscribes and disconnects before its first message, which is plain use.
 
 A client can close the gap itself, by sending nothing before its CONNACK. Then the second case has no packet, and the session stays unconfirmed.
+
+A second developer (a model) has checked this argument, and found no way around it. The two clients differ only in what the proxy has done with bytes that it has acknowledged. TLS that passes through the proxy does not help either, because the client's records do not depend on the CONNACK's.

@@ -11,3 +11,5 @@
 **Cost.** One more call for such a leave. A message that is saved between the UNSUBSCRIBE and the leave still counts as missed, so in a busy group an UNSUBSCRIBE can still end the earlier receipts.
 
 **Test.** tests/mqtt/test_mqtt_receipts.py.
+
+**The rest.** A stream whose filters have all completed now leaves by a call that first acknowledges the group's last message, which also replaces the call that saved its cursor. That needs protocol version 6, and the connection that saw the filters complete. The test is `message_between_the_last_unsubscribe_and_the_leave_keeps_the_receipts`.

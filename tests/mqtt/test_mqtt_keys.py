@@ -111,7 +111,6 @@ def test_will_of_a_kicked_user_stays_cancelled_after_the_kick_is_forgotten(edge,
     assert edge.read_retained_messages(["room"]) == {}
 
 
-@pytest.mark.known_issue(1523)
 def test_tenants_with_distinct_prefixes_share_no_session(start_cluster, tmp_path):
     cluster, issuers = start_cluster(3), {name: Issuer(tmp_path / f"{name}.json") for name in "ab"}
     presence_flags = []
@@ -126,13 +125,30 @@ def test_tenants_with_distinct_prefixes_share_no_session(start_cluster, tmp_path
     assert presence_flags == [False, False]
 
 
-@pytest.mark.known_issue(1537)
+def test_tenants_have_connections_with_the_same_name_at_once(start_cluster):
+    cluster = start_cluster(1, init_arguments=["--replicas", "1"])
+    prefixes = ["", "a/", "a/b/"]
+    edges = [add_edge(cluster, "--mqtt-anonymous", f"--mqtt-prefix={prefix}", is_storage=False) for prefix in prefixes]
+    for connection_index in range(2):
+        clients = [MqttClient(edge, "phone") for edge in edges]
+        assert [client.is_session_present for client in clients] == [connection_index > 0] * 3
+        for client, prefix in zip(clients, prefixes, strict=True):
+            assert (client.subscribe("room"), client.publish("room", f"{prefix}{connection_index}")) == (1, 0)
+            assert client.receive_message().payload.decode() == f"{prefix}{connection_index}"
+        for client in clients:
+            client.disconnect()
+
+
 def test_token_of_a_key_on_p_521_connects(start_cluster, tmp_path):
     key, key_file = ec.generate_private_key(ec.SECP521R1()), tmp_path / "keys.json"
     key_file.write_text(json.dumps({"keys": [jwt.algorithms.ECAlgorithm.to_jwk(key.public_key(), as_dict=True)]}))
     edge = add_edge(start_cluster(init_arguments=["--replicas", "1"]), "--mqtt-jwks", key_file)
     claims = {"sub": "alice", "aud": "listcast", "exp": int(time.time()) + 3600}
-    assert MqttClient(edge, "a", jwt.encode(claims, jwt.Key.load(key, "ES512"), "ES512")).code == 0
+    other_key = ec.generate_private_key(ec.SECP521R1())
+    changes = [{}, {"aud": ["a", "listcast"]}, {"aud": "a"}, {"exp": 1}, {"nbf": claims["exp"]}]
+    tokens = [(claims | change, key) for change in changes] + [(claims, other_key)]
+    tokens = [jwt.encode(next_claims, jwt.Key.load(next_key, "ES512"), "ES512") for next_claims, next_key in tokens]
+    assert [MqttClient(edge, "a", token).code for token in tokens] == [0, 0] + [0x86] * 4
 
 
 @pytest.mark.known_issue(1543)

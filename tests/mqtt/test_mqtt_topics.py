@@ -8,7 +8,15 @@ import pytest
 
 from harness import Stream, poll_until, require, wait_until
 from harness.mqtt import MqttClient, add_edge
-from harness.raw_mqtt import PacketType, RawClient, encode_ack, encode_publish, encode_subscribe, encode_unsubscribe
+from harness.raw_mqtt import (
+    PacketType,
+    RawClient,
+    encode_ack,
+    encode_packet,
+    encode_publish,
+    encode_subscribe,
+    encode_unsubscribe,
+)
 
 
 @pytest.fixture
@@ -96,18 +104,21 @@ def test_deleted_value_that_waits_for_the_window_is_not_delivered(edge):
     assert client.receive_payloads(70) == payloads[129:149] + payloads[150:]
 
 
-@pytest.mark.known_issue(1312, is_intermittent=True)
-def test_deleted_value_within_the_window_is_not_delivered(start_cluster):
+@pytest.mark.parametrize("is_value", [True, False])
+def test_deleted_message_within_the_window_is_not_delivered(start_cluster, is_value):
     edge = add_edge(start_cluster(init_arguments=["--replicas=1", "--max-payload-bytes=200000"]), "--mqtt-anonymous")
     edge.create_group("room", [])
     # The earlier values exceed the buffers of both sockets.
     values = [(f"room/{number:03}", "." * 150_000) for number in range(120)]
-    publish_values(edge, [*values, ("room/120", "deleted"), ("room/121", "kept")])
     client = RawClient(edge, "subscriber")
-    client.subscribe_filters("room/#")
+    if not is_value:
+        client.subscribe_filters("room/#")
+    publish_values(edge, [*values, ("room/120", "deleted"), ("room/121", "kept")])
+    if is_value:
+        client.subscribe_filters("room/#")
     time.sleep(2)
     Stream(edge).require_result("delete_message", group="room", sequence=121)
-    time.sleep(1)
+    time.sleep(3)
     assert client.receive_payloads(121)[-1] == "kept"
 
 
@@ -125,15 +136,21 @@ def test_later_value_replaces_none_that_an_ended_filter_is_owed(edge):
     assert RawClient(add_edge(edge.cluster, "--mqtt-anonymous"), "subscriber").receive_payloads(1) == ["owed"]
 
 
-@pytest.mark.known_issue(1529)
 def test_wildcard_matches_the_parent_of_a_namespace(edge):
     edge.run_command("namespace", "create", "flat/", "--group-levels", "0")
     client = connect_subscriber(edge, "flat/#")
-    MqttClient(edge, "writer").publish("flat", "parent")
+    writer = MqttClient(edge, "writer")
+    writer.publish("flat", "parent")
     assert_next_payload(client, b"parent")
+    client.unsubscribe("flat/#")
+    assert client.subscribe("flat") == 1
+    for topic in ("flat/a", "flat"):
+        writer.publish(topic, topic)
+    assert_next_payload(client, b"flat")
+    client.unsubscribe("flat")
+    wait_until(lambda: edge.send_http("GET", "/v1/groups/flat")[0] == 404, "the deletion of the parent's group")
 
 
-@pytest.mark.known_issue(1525)
 def test_will_follows_a_new_namespace(edge):
     client = MqttClient(edge, "phone", will=("room/42/presence", "gone"))
     edge.run_command("namespace", "create", "room/")
@@ -143,14 +160,63 @@ def test_will_follows_a_new_namespace(edge):
     assert_next_payload(subscriber, b"gone")
 
 
-@pytest.mark.known_issue(1536)
+def test_connected_publisher_follows_a_new_namespace(edge):
+    publisher = MqttClient(edge, "publisher")
+    other_edge = add_edge(edge.cluster, "--mqtt-anonymous", is_storage=False)
+    late_publisher = MqttClient(other_edge, "late")
+    for number in range(3):
+        edge.run_command("namespace", "create", f"room{number}/")
+        subscriber = connect_subscriber(edge, f"room{number}/42/#")
+        for client in (publisher, late_publisher):
+            assert client.publish(f"room{number}/42/chat", "hello") == 0
+            assert_next_payload(subscriber, b"hello")
+
+
+@pytest.mark.parametrize("prefix", ["room/", "other/", "roo"])
+def test_absent_session_ends_if_a_deleted_namespace_has_moved_its_filter(edge, prefix):
+    client = RawClient(edge, "phone")
+    client.subscribe_filters("room/#")
+    client.disconnect()
+    edge.run_command("namespace", "create", prefix)
+    edge.run_command("namespace", "delete", prefix)
+    client = RawClient(edge, "phone")
+    client.send_packets(encode_packet(PacketType.PINGREQ))
+    assert client.receive_packet().type == (PacketType.DISCONNECT if prefix == "room/" else PacketType.PINGRESP)
+
+
 def test_valid_topics_and_properties_are_accepted(edge):
-    client = connect_subscriber(edge, "requests")
-    codes = [client.subscribe("/sensors/kitchen"), client.publish("requests", "call", CorrelationData=b"x" * 2100)]
-    assert codes == [1, 0]
+    client = connect_subscriber(edge, "/sensors/#")
+    for data in (b"x" * 1000, bytes(range(250)) * 16):
+        assert client.publish("/sensors/kitchen", "call", CorrelationData=data) == 0
+        message = client.receive_message()
+        assert (message.topic, message.properties.CorrelationData) == ("/sensors/kitchen", data)
 
 
-@pytest.mark.known_issue(1535, is_intermittent=True)
+def test_state_is_readable_after_the_last_value_is_removed(edge):
+    edge.create_group("room", [])
+    publish_values(edge, [("room/first", "value"), ("room/first", "")])
+    time.sleep(2)
+    assert edge.get_json("/v1/groups/room/state")["entries"] == []
+
+
+def test_unacknowledged_value_is_repeated_until_its_ack(edge):
+    assert MqttClient(edge, "publisher").publish("home/config", "value", 2, retain=True) == 0
+    client = RawClient(edge, "subscriber")
+    client.subscribe_filters("home/config")
+    client.disconnect()
+    client = RawClient(edge, "subscriber")
+    assert client.receive_payloads(1) == ["value"]
+    client.disconnect()
+    assert MqttClient(edge, "publisher").publish("home/config", "next", 2) == 0
+    assert RawClient(edge, "subscriber").receive_payloads(1) == ["next"]
+
+
+@pytest.mark.known_issue(1536)
+def test_group_is_deleted_with_its_expired_value(edge):
+    require(MqttClient(edge, "sensor").publish("sensor", "1", retain=True, MessageExpiryInterval=1) == 0, "a refusal")
+    assert poll_until(lambda: edge.send_http("GET", "/v1/groups/sensor")[0] == 404, 10)
+
+
 def test_new_filter_gets_a_retained_message_of_a_topic_that_is_being_updated(edge):
     sender, stop_event = MqttClient(edge, "sender"), threading.Event()
     require(sender.publish("room/value", "first", retain=True) == 0, "the publication was refused")

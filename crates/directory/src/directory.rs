@@ -419,7 +419,9 @@ impl Contents {
                     self.shards.insert_leaf(shard, primary);
                 }
             }
-            Change::Tenancy(ref change) => Arc::make_mut(&mut self.tenancy).apply_change(change),
+            Change::Tenancy(ref change) => {
+                Arc::make_mut(&mut self.tenancy).apply_change(change, self.active_version >= 6)
+            }
             Change::InheritHomes(ref homes) => self.inherit_homes(homes),
             Change::Split { shard } => self.shards.split_leaf(shard),
             Change::SetControllers { ref controllers } => self.controllers.clone_from(controllers),

@@ -39,6 +39,7 @@ mod succession;
 mod tenancy;
 #[doc(hidden)]
 pub mod testing;
+mod topic_changes;
 
 pub use absence::{AbsentPeer, AbsentPeerPage, MAX_ABSENT_PAGE_PEERS, MIN_EXPIRY_PERIOD};
 pub use assignment::{Assignment, Configuration, LogPosition, ShardDirective, ShardReport};
@@ -65,3 +66,4 @@ pub use tenancy::{
     ClusterToken, Namespace, NamespaceId, NamespaceUsage, Prefix, ProposalOutcome, Right, Rights, Tenancy,
     TenancyChange, TenancyError, TokenId, UserName,
 };
+pub use topic_changes::{TopicChange, TopicRule};

@@ -7,6 +7,7 @@
 //! - No prefix of a namespace starts with that of another, so a name is in at most one.
 //! - A namespace that gives names another [home](Homes) is only proposed, until every shard has found its prefix unused.
 
+use crate::topic_changes::{TopicChange, TopicChanges, TopicRule};
 use crate::{Directory, Homes, NameFloor, ShardId, SiteId};
 use listcast_wire::{HomeIndex, as_positional, impl_serde_as_tagged};
 use minicbor::{Decode, Encode};
@@ -201,6 +202,9 @@ pub struct Tenancy {
     last_outcome: Option<(NamespaceId, ProposalOutcome)>,
     #[cbor(n(6), with = "as_positional", default)]
     kicks: BTreeMap<UserName, u64>,
+    /// Needs protocol version 6.
+    #[n(7)]
+    topic_changes: Option<TopicChanges>,
 }
 
 impl Tenancy {
@@ -289,6 +293,22 @@ impl Tenancy {
         name.starts_with(prefix.as_str()).then_some(namespace)
     }
 
+    /// Returns how the namespace of the topic `name` splits it.
+    pub fn find_topic_rule(&self, name: &str) -> Option<TopicRule<'_>> {
+        self.find_namespace(name).map(Namespace::get_topic_rule)
+    }
+
+    /// It grows with each change that can give a topic another group.
+    #[inline]
+    pub fn get_topic_version(&self) -> u32 {
+        self.topic_changes.as_ref().map_or(0, |changes| changes.version)
+    }
+
+    /// Iterates over the changes after the topic version `version`, as far as they are remembered.
+    pub fn iter_topic_changes(&self, version: u32) -> impl Iterator<Item = &TopicChange> {
+        self.topic_changes.iter().flat_map(move |changes| changes.iter_after(version))
+    }
+
     /// Fails unless `change` applies to this revision.
     pub fn check_change(&self, change: &TenancyChange) -> Result<(), TenancyError> {
         match change {
@@ -351,7 +371,24 @@ impl Tenancy {
     }
 
     /// The controllers have called [`Self::check_change`].
-    pub(crate) fn apply_change(&mut self, change: &TenancyChange) {
+    pub(crate) fn apply_change(&mut self, change: &TenancyChange, records_topic_changes: bool) {
+        let prefix = match *change {
+            TenancyChange::SetNamespace(Namespace { prefix, .. }) | TenancyChange::DeleteNamespace(prefix) => {
+                Some(prefix)
+            }
+            TenancyChange::EndProposal(_) => self.proposal.map(|namespace| namespace.prefix),
+            _ => None,
+        };
+        let find_level_count = |tenancy: &Self| Some(tenancy.namespaces.get(&prefix?)?.get_topic_rule().level_count);
+        let old_level_count = find_level_count(self);
+        self.update_tables(change);
+        let level_count = find_level_count(self);
+        if let Some(prefix) = prefix.filter(|_| records_topic_changes && level_count != old_level_count) {
+            self.topic_changes.get_or_insert_default().push_change(TopicChange { prefix, level_count });
+        }
+    }
+
+    fn update_tables(&mut self, change: &TenancyChange) {
         self.revision = self.revision.saturating_add(1);
         match *change {
             TenancyChange::CreateToken(token) => {
@@ -415,7 +452,7 @@ mod tests {
     fn apply_checked(tenancy: &mut Tenancy, change: TenancyChange) -> Result<(), TenancyError> {
         let revision = tenancy.revision();
         tenancy.check_change(&change)?;
-        tenancy.apply_change(&change);
+        tenancy.apply_change(&change, true);
         assert!(tenancy.has_effect_of(revision, &change));
         Ok(())
     }

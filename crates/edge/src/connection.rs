@@ -6,15 +6,17 @@ use crate::outbox::{Caller, Timer};
 use crate::publications::Publications;
 use crate::stream::{Change, Stream};
 use crate::subject::check_pattern;
-use crate::window::{Window, is_long_wait};
+use crate::topic::move_send;
+use crate::window::{OpenDelivery, Window, is_long_wait};
 use crate::{ConnectionId, Delivery, DeliveryId, DeviceCommand, DeviceEvent, MAX_PENDING_COMMANDS};
 use bytes::Bytes;
 use listcast_directory::Context;
 use listcast_group::device::{
-    DeviceAction, DeviceCall, DeviceSend, Epoch, Filter, MAX_SUBSCRIPTION_COUNT, Owner, SessionState, SessionTerms,
-    StoredWill, YieldTerms, is_transient,
+    DeliveredMessage, DeviceAction, DeviceCall, DeviceSend, Epoch, Filter, MAX_SUBSCRIPTION_COUNT, OTHER_DEVICE, Owner,
+    SessionScope, SessionState, SessionTerms, StoredWill, YieldTerms, is_transient,
 };
 use listcast_group::edge::Attachment;
+use listcast_group::headers::Headers;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Response, Sequence};
 use listcast_wire::{Backoff, PeerId, Time};
 use std::collections::{BTreeMap, VecDeque};
@@ -55,6 +57,8 @@ pub(crate) struct Link<'a> {
     pub window: &'a mut Window,
     /// Whether a device takes deliveries.
     pub is_serving: bool,
+    /// Whether the session outlives the connection.
+    pub is_durable: bool,
 }
 
 impl Link<'_> {
@@ -66,7 +70,12 @@ impl Link<'_> {
         let statistics = &mut self.shared.outbox.statistics;
         statistics.delivery_count += u64::from(matches!(delivery, Delivery::Message(..)));
         statistics.gap_count += u64::from(matches!(delivery, Delivery::Gap { .. }));
-        let id = self.window.push_delivery(self.context.now, group, sequence);
+        let message = match &delivery {
+            Delivery::Message(message, _) => Some(DeliveredMessage { sequence: message.sequence, is_value: false }),
+            Delivery::Value(message, _) => Some(DeliveredMessage { sequence: message.sequence, is_value: true }),
+            Delivery::Gap { .. } | Delivery::Removed { .. } => None,
+        };
+        let id = self.window.push_delivery(self.context.now, OpenDelivery { group: group.clone(), sequence, message });
         self.push_event(DeviceEvent::Delivery(id, group.clone(), delivery));
     }
 
@@ -86,7 +95,7 @@ enum Phase {
     Claiming,
     /// Waits for the session's record.
     Loading,
-    /// Sends the will of an earlier connection, and clears it.
+    /// Sends the will of an earlier connection if that is due, and clears it.
     SendingWill,
     Established,
 }
@@ -104,6 +113,7 @@ enum ConnectionCall {
 /// A claim that reads the session's epoch before each attempt, and takes effect only under that epoch.
 struct PendingClaim {
     terms: SessionTerms,
+    scope: Option<Box<SessionScope>>,
     /// How long it waits for an earlier connection, from its first attempt on.
     timeout: Duration,
     deadline: Option<Time>,
@@ -129,6 +139,7 @@ pub(crate) struct Connection {
     claim: Option<Box<PendingClaim>>,
     /// Whether a device gets the events. That ends with [`DeviceEvent::Closed`].
     has_device: bool,
+    is_durable: bool,
     closing: Option<Closing>,
     /// Whether a later owner has the session, so that nothing is left to do.
     is_superseded: bool,
@@ -138,6 +149,8 @@ pub(crate) struct Connection {
     /// The attach to the session's name, and the log index of its last answer. A later one shows a takeover.
     attach_id: Option<u64>,
     verified_index: u64,
+    /// When that answer has arrived.
+    verification_time: Time,
     publications: Publications,
     /// The states that the device has asked to save, with their tokens.
     unsaved_states: VecDeque<(u64, Bytes)>,
@@ -161,12 +174,14 @@ impl Connection {
             phase: Phase::Claiming,
             claim: None,
             has_device: window.size > 0,
+            is_durable: false,
             closing: None,
             is_superseded: false,
             needs_will_discard: false,
             call: None,
             attach_id: None,
             verified_index: 0,
+            verification_time: window.activity_time,
             publications: Publications::default(),
             unsaved_states: VecDeque::new(),
             loaded_state: Bytes::new(),
@@ -190,15 +205,17 @@ impl Connection {
         &mut self,
         context: &Context,
         shared: &mut Shared,
-        terms: SessionTerms,
+        (terms, scope): (SessionTerms, Option<Box<SessionScope>>),
         timeout: Duration,
         is_yielding: bool,
     ) {
-        if timeout.is_zero() || !context.directory.is_version_6_active() {
+        self.is_durable = terms.expiry_millis > 0;
+        if (timeout.is_zero() && scope.is_none()) || !context.directory.is_version_6_active() {
             return self.start_call(shared, ConnectionCall::Claim, DeviceAction::Claim(self.get_owner(context), terms));
         }
         let (deadline, backoff, first_epoch) = Default::default();
-        let claim = PendingClaim { terms, timeout, deadline, backoff, is_yielding, first_epoch, may_end_filters: true };
+        let claim =
+            PendingClaim { terms, scope, timeout, deadline, backoff, is_yielding, first_epoch, may_end_filters: true };
         self.claim = Some(claim.into());
         self.request_epoch(context, shared);
     }
@@ -218,7 +235,8 @@ impl Connection {
         let (terms, first_epoch) = (claim.terms.clone(), *claim.first_epoch.get_or_insert(epoch));
         let yield_terms =
             claim.is_yielding.then_some(YieldTerms { first_epoch, may_end_filters: claim.may_end_filters });
-        let action = DeviceAction::ConditionalClaim { owner, terms, waits_for_release, yield_terms };
+        let scope = claim.scope.clone();
+        let action = DeviceAction::ConditionalClaim { owner, terms, waits_for_release, yield_terms, scope };
         let operation = Operation::Device(DeviceCall { device: self.identity.device, epoch, action }.into());
         shared.outbox.start_call(Caller::Connection(self.id), &self.identity.session, operation, false);
         (self.attach_id, self.call) = (None, Some(ConnectionCall::Claim));
@@ -257,8 +275,8 @@ impl Connection {
         shared: &'a mut Shared,
     ) -> (Link<'a>, &'a mut BTreeMap<GroupName, Box<Stream>>) {
         let is_serving = self.is_open() && self.phase == Phase::Established;
-        let Self { id, identity, window, streams, .. } = self;
-        (Link { context, shared, id: *id, identity, window, is_serving }, streams)
+        let Self { id, identity, window, streams, is_durable, .. } = self;
+        (Link { context, shared, id: *id, identity, window, is_serving, is_durable: *is_durable }, streams)
     }
 
     fn push_event(&self, shared: &mut Shared, event: DeviceEvent) {
@@ -291,8 +309,16 @@ impl Connection {
     }
 
     fn handle_takeover(&mut self, context: &Context, shared: &mut Shared) {
-        let message = format!("the session {:?} has another connection, or has ended", self.identity.session);
-        self.fail(context, shared, OperationError::refused(ErrorCode::TakenOver, message));
+        // A device takes `taken_over` for a reason not to reconnect.
+        let (code, cause) = match shared.routes.has_paused_since(self.verification_time, context.now) {
+            true => (ErrorCode::Unavailable, "was taken from this node during its pause"),
+            false => (ErrorCode::TakenOver, "has another connection, or has ended"),
+        };
+        self.fail(
+            context,
+            shared,
+            OperationError::refused(code, format!("the session {:?} {cause}", self.identity.session)),
+        );
         shared.outbox.statistics.takeover_count += 1;
         self.is_superseded = true;
     }
@@ -322,9 +348,10 @@ impl Connection {
                 self.fail(context, shared, OperationError::refused(ErrorCode::InvalidRequest, message));
             }
             DeviceCommand::Publish(token, publication) => {
-                let (group, is_refusal_fatal) = (publication.group.clone(), publication.is_refusal_fatal);
-                let send = self.identity.check_group(&group).and(publication.encode(&self.identity.session));
-                self.publications.push_send(Some(token), group, send.map(|(_, send)| send), is_refusal_fatal);
+                let (target, is_refusal_fatal) =
+                    ((publication.group.clone(), publication.topic_origin), publication.is_refusal_fatal);
+                let send = self.identity.check_group(&target.0).and(publication.encode(&self.identity.session, false));
+                self.publications.push_send(Some(token), target, send.map(|(_, send)| send), is_refusal_fatal);
             }
             _ if self.phase != Phase::Established => self.deferred_commands.push(command),
             DeviceCommand::DiscardWill => self.needs_will_discard = context.directory.is_version_6_active(),
@@ -388,7 +415,7 @@ impl Connection {
     }
 
     fn handle_ack(&mut self, context: &Context, shared: &mut Shared, id: DeliveryId) {
-        while let Some((group, sequence)) = self.window.pop_delivery(context.now, id) {
+        while let Some(OpenDelivery { group, sequence, .. }) = self.window.pop_delivery(context.now, id) {
             let (mut link, streams) = self.open_link(context, shared);
             let stream = streams.get_mut(&group).expect("a stream outlives its deliveries while the device is there");
             if stream.handle_ack(&mut link, sequence) {
@@ -439,6 +466,7 @@ impl Connection {
         if self.phase == Phase::Established && self.window.size == 0 && self.streams.is_empty() {
             self.begin_closing(context, shared, false, None);
         }
+        self.publications.follow_namespaces(context.directory.tenancy());
         while let Some((token, result, has_failed)) = self.publications.poll_answer() {
             let error = result.as_ref().err().cloned();
             match (token, &error) {
@@ -504,7 +532,7 @@ impl Connection {
         } else if epoch > self.identity.epoch || (is_session && epoch < self.identity.epoch) {
             self.handle_takeover(context, shared);
         } else if is_session {
-            (self.attach_id, self.verified_index) = (None, status.log_index);
+            (self.attach_id, self.verified_index, self.verification_time) = (None, status.log_index, context.now);
             if self.phase == Phase::Loading {
                 self.load_session(context, shared, session.unwrap_or_default());
             }
@@ -518,18 +546,25 @@ impl Connection {
         &mut self,
         context: &Context,
         shared: &mut Shared,
-        SessionState { groups, due_will, front_end_state, is_restored }: SessionState,
+        SessionState { groups, due_will, front_end_state, is_restored, has_displaced_will }: SessionState,
     ) {
         (self.loaded_state, self.is_restored) = (front_end_state, is_restored);
         for (group, filters) in groups {
             self.streams.entry(group.clone()).or_insert_with(|| Stream::new(group).into()).load_filters(filters);
         }
-        let Some((epoch, StoredWill { group, send, token, .. })) = due_will else {
+        if due_will.is_none() && !has_displaced_will {
             return self.establish(context, shared);
-        };
-        if token.is_none_or(|token| !token.is_kicked(context.directory.tenancy().kicks())) {
-            let send = DeviceSend { idempotency_key: Some(format!("$will/{epoch}")), ..send };
-            self.publications.push_send(None, group, Ok(send), false);
+        }
+        if let Some((epoch, StoredWill { mut group, mut send, token, .. })) = due_will
+            && token.is_none_or(|token| !token.is_kicked(context.directory.tenancy().kicks()))
+        {
+            let is_namespace =
+                Headers::decode_prefix(self.identity.device, &send.payload).and_then(|next| next.is_namespace_topic);
+            let origin = is_namespace
+                .map(|next| move_send(context.directory.tenancy(), (&mut group, &mut send), next))
+                .transpose();
+            let send = origin.clone().map(|_| DeviceSend { idempotency_key: Some(format!("$will/{epoch}")), ..send });
+            self.publications.push_send(None, (group, origin.unwrap_or_default()), send, false);
         }
         self.phase = Phase::SendingWill;
     }
@@ -537,7 +572,12 @@ impl Connection {
     fn establish(&mut self, context: &Context, shared: &mut Shared) {
         self.phase = Phase::Established;
         let (subscriptions, state) = (self.list_filters(), std::mem::take(&mut self.loaded_state));
-        let event = DeviceEvent::Connected { subscriptions, state, is_restored: self.is_restored };
+        let event = DeviceEvent::Connected {
+            device: self.identity.device,
+            subscriptions,
+            state,
+            is_restored: self.is_restored,
+        };
         self.push_event(shared, event);
         for command in std::mem::take(&mut self.deferred_commands) {
             self.handle_command(context, shared, command);
@@ -575,6 +615,12 @@ impl Connection {
                 let delay = claim.backoff.next_delay(MIN_CLAIM_DELAY, MAX_CLAIM_DELAY);
                 shared.outbox.timers.set(Timer::RepeatClaim(self.id), context.now + delay);
             }
+            (ConnectionCall::Claim, Ok(OTHER_DEVICE))
+                if let Some(PendingClaim { scope: Some(scope), first_epoch, .. }) = self.claim.as_deref_mut() =>
+            {
+                (self.identity.device, *first_epoch) = (scope.get_other_device(self.identity.device), None);
+                self.request_epoch(context, shared);
+            }
             (ConnectionCall::Claim, Ok(epoch)) => {
                 (self.identity.epoch, self.phase, self.claim) = (epoch, Phase::Loading, None);
             }
@@ -599,7 +645,7 @@ impl Connection {
         );
         assert!(!self.is_finished(), "connection {} is finished", self.id.0);
         for (group, stream) in &self.streams {
-            let delivery_count = self.window.deliveries.iter().filter(|(next, _)| next == group).count();
+            let delivery_count = self.window.deliveries.iter().filter(|next| next.group == *group).count();
             let is_routed = shared.routes.get_route(group).is_some_and(|route| route.connections.contains(&self.id));
             stream.check_invariants(delivery_count, is_routed);
         }

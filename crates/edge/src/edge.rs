@@ -104,16 +104,27 @@ impl Edge {
 
     /// Starts a connection, which takes commands at once.
     pub fn connect(&mut self, context: &Context, options: ConnectOptions) -> Result<ConnectionId, OperationError> {
-        let ConnectOptions { session, is_clean, expiry, will, window, is_paused, takeover_timeout, is_yielding } =
-            options;
+        let ConnectOptions {
+            session,
+            account,
+            is_clean,
+            expiry,
+            will,
+            window,
+            is_paused,
+            takeover_timeout,
+            is_yielding,
+        } = options;
         self.check_readiness(context)?;
         if !(1..=MAX_WINDOW).contains(&window) {
             refuse(ErrorCode::InvalidRequest, format!("the window must be 1 to {MAX_WINDOW}, got {window}"))?;
         }
-        let (identity, settings) =
-            (Identity { device: get_device_id(&session), session, epoch: 0 }, context.directory.settings());
+        let account = account.filter(|_| context.directory.is_version_6_active());
+        let scope = account.map(|account| Box::new(account.into_scope(&session)));
+        let device = scope.as_ref().map_or_else(|| get_device_id(&session), |scope| scope.get_default_device());
+        let (identity, settings) = (Identity { device, session, epoch: 0 }, context.directory.settings());
         let encode_will = |Will { publication, delay, token }| {
-            let (group, send) = publication.encode(&identity.session)?;
+            let (group, send) = publication.encode(&identity.session, true)?;
             identity.check_group(&group).and(send.check_limits(settings.max_payload_bytes))?;
             Ok(StoredWill {
                 group,
@@ -126,7 +137,7 @@ impl Edge {
         let terms = SessionTerms { is_clean, expiry_millis, will: will.map(encode_will).transpose()? };
         let id = self.create_connection_id()?;
         let mut connection = Connection::new(id, identity, Window::new(window, is_paused, context.now));
-        connection.start_claim(context, &mut self.shared, terms, takeover_timeout, is_yielding);
+        connection.start_claim(context, &mut self.shared, (terms, scope), takeover_timeout, is_yielding);
         self.connections.insert(id, connection.into());
         self.shared.outbox.statistics.connect_count += 1;
         Ok(id)

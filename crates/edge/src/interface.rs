@@ -1,9 +1,10 @@
 //! What a front end gives to an edge, and gets from it.
 
+use crate::TopicOrigin;
 use crate::subject::{check_subject, get_value_key};
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
-use listcast_group::device::{DeviceSend, Filter, UserToken};
+use listcast_group::device::{DeviceSend, Filter, SessionScope, UserToken};
 use listcast_group::headers::{Headers, strip_headers};
 use listcast_group::protocol::Message;
 use listcast_group::{GapReason, GroupName, OperationError, Sequence};
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// The largest [`ConnectOptions::window`].
-pub const MAX_WINDOW: u32 = 1024;
+pub const MAX_WINDOW: u32 = listcast_group::device::MAX_CHECKED_MESSAGE_COUNT as u32;
 /// A connection with more unanswered commands is closed as `overloaded`.
 pub const MAX_PENDING_COMMANDS: usize = 512;
 
@@ -24,10 +25,39 @@ pub struct ConnectionId(pub u64);
 /// Counts the deliveries of one connection, from 1.
 pub type DeliveryId = u64;
 
-/// Returns the ID under which the session `name` is a member and a sender.
+fn hash_bytes<const LENGTH: usize>(bytes: &[u8]) -> [u8; LENGTH] {
+    *digest(&SHA256, bytes).as_ref().first_chunk().expect("a SHA-256 hash has 32 bytes")
+}
+
+/// Hashes bytes that are no UTF-8, and so no name.
+fn hash_pair<const LENGTH: usize>(first: &str, second: &str) -> [u8; LENGTH] {
+    hash_bytes(&[first.as_bytes(), &[0xFF], second.as_bytes()].concat())
+}
+
+/// Returns the ID under which the session `name` is a member and a sender, unless it has an [`Account`].
 pub fn get_device_id(name: &GroupName) -> PeerId {
-    let hash = digest(&SHA256, name.as_str().as_bytes());
-    PeerId::from_device_hash(*hash.as_ref().first_chunk().expect("a SHA-256 hash has 32 bytes"))
+    PeerId::from_device_hash(hash_bytes(name.as_str().as_bytes()))
+}
+
+/// Whom a session belongs to. Sessions with the same name and different prefixes are different devices.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Account {
+    /// What each group of the tenant starts with, together with its subject. It may be empty.
+    pub prefix: String,
+    /// A shard stores a limited number of sessions of each user, unless this is empty.
+    pub user: String,
+}
+
+impl Account {
+    pub(crate) fn into_scope(self, session: &GroupName) -> SessionScope {
+        SessionScope {
+            account: u64::from_le_bytes(hash_pair(&self.prefix, &self.user)),
+            is_limited: !self.user.is_empty(),
+            unscoped_device: get_device_id(session),
+            scoped_device: PeerId::from_device_hash(hash_pair(&self.prefix, session.as_str())),
+            prefix: self.prefix,
+        }
+    }
 }
 
 /// The parameters of a connection.
@@ -35,6 +65,8 @@ pub fn get_device_id(name: &GroupName) -> PeerId {
 pub struct ConnectOptions {
     /// The name of the session. An earlier connection with this name is closed, on any edge.
     pub session: GroupName,
+    /// It takes effect with protocol version 6.
+    pub account: Option<Account>,
     /// Whether the session's earlier subscriptions end.
     pub is_clean: bool,
     /// How long the session outlives the connection. The default is the cluster's retention period.
@@ -57,6 +89,7 @@ impl ConnectOptions {
     pub fn new(session: GroupName) -> Self {
         Self {
             session,
+            account: None,
             is_clean: false,
             expiry: None,
             will: None,
@@ -90,6 +123,10 @@ pub struct Publication {
     pub payload: Bytes,
     /// See [`Headers::properties`].
     pub properties: Vec<(String, String)>,
+    /// See [`Headers::binary_property`].
+    pub binary_property: Option<Vec<u8>>,
+    /// If it is present, the group and the subject are those of the topic when the message is saved.
+    pub topic_origin: Option<TopicOrigin>,
     /// Whether it also becomes the value of its subject. An empty payload removes the value.
     pub is_retained: bool,
     /// Within the retention period, the session's publications to one group with the same key take effect once.
@@ -110,6 +147,8 @@ impl Publication {
             subject,
             payload,
             properties,
+            binary_property: None,
+            topic_origin: None,
             is_retained: false,
             idempotency_key: None,
             creates_group: false,
@@ -117,12 +156,25 @@ impl Publication {
         }
     }
 
-    pub(crate) fn encode(self, session: &GroupName) -> Result<(GroupName, DeviceSend), OperationError> {
-        let Self { group, subject, payload, properties, is_retained, idempotency_key, creates_group, .. } = self;
+    pub(crate) fn encode(self, session: &GroupName, is_will: bool) -> Result<(GroupName, DeviceSend), OperationError> {
+        let is_namespace_topic = self.topic_origin.filter(|_| is_will).map(|origin| origin.is_namespace);
+        let Self {
+            group,
+            subject,
+            payload,
+            properties,
+            binary_property,
+            is_retained,
+            idempotency_key,
+            creates_group,
+            ..
+        } = self;
         check_subject(&subject)?;
         let key = is_retained.then(|| get_value_key(&subject));
         let creates_group = creates_group && is_retained && !payload.is_empty();
-        let payload = Headers { subject, session: Some(session.to_string()), properties }.prepend_to(&payload);
+        let payload =
+            Headers { subject, session: Some(session.to_string()), properties, binary_property, is_namespace_topic }
+                .prepend_to(&payload);
         Ok((group, DeviceSend { payload, key, idempotency_key, creates_group }))
     }
 }
@@ -246,7 +298,8 @@ impl From<Message> for DeviceMessage {
 pub enum Delivery {
     /// A message, and the options of each filter that matches it.
     Message(Arc<DeviceMessage>, SmallVec<[u64; 2]>),
-    /// A retained value from before a subscribe, and the options of that filter. A later connection does not repeat it.
+    /// A retained value from before a subscribe, and the options of that filter. A later connection repeats the values of
+    /// a filter unless all of them were acknowledged.
     Value(Arc<DeviceMessage>, u64),
     /// Messages that the device will not receive. They need not have matched a filter.
     Gap {
@@ -270,6 +323,8 @@ pub enum Delivery {
 pub enum DeviceEvent {
     /// The connection owns its session. It is the first event, unless the connection fails.
     Connected {
+        /// The ID under which the session is a member and a sender.
+        device: PeerId,
         /// The filters that the session has kept, also those with an [`Filter::end`]. A new or an expired session has none.
         subscriptions: Vec<(GroupName, Filter)>,
         /// The bytes of the session's last [`DeviceCommand::SaveState`]. A new or an expired session has none.
@@ -293,6 +348,9 @@ pub enum DeviceEvent {
     StateSaved(u64),
     /// An item of a group.
     Delivery(DeliveryId, GroupName, Delivery),
+    /// The message of this unacknowledged delivery has been deleted. A front end that still has it must drop it, and
+    /// acknowledge it as usual.
+    Deleted(DeliveryId),
     /// The last event. It is `Ok` after [`DeviceCommand::Disconnect`], once the acks are saved. The outcome of each
     /// unanswered command is unknown.
     Closed(Result<(), OperationError>),
@@ -301,6 +359,9 @@ pub enum DeviceEvent {
 impl DeviceEvent {
     /// Returns whether it has the token of a command.
     pub fn is_answer(&self) -> bool {
-        !matches!(self, Self::Connected { .. } | Self::Delivery(..) | Self::ReleaseRequested | Self::Closed(_))
+        !matches!(
+            self,
+            Self::Connected { .. } | Self::Delivery(..) | Self::Deleted(_) | Self::ReleaseRequested | Self::Closed(_)
+        )
     }
 }

@@ -21,12 +21,13 @@ mod publications;
 mod routes;
 mod stream;
 mod subject;
+mod topic;
 mod window;
 
 pub use edge::{Edge, EdgeStatistics};
 pub use gate::CommandGate;
 pub use interface::{
-    ConnectOptions, ConnectionId, Delivery, DeliveryId, DeviceCommand, DeviceEvent, DeviceMessage,
+    Account, ConnectOptions, ConnectionId, Delivery, DeliveryId, DeviceCommand, DeviceEvent, DeviceMessage,
     MAX_PENDING_COMMANDS, MAX_WINDOW, Publication, Subscribe, Will, get_device_id,
 };
 pub use listcast_group::device::{
@@ -36,3 +37,4 @@ pub use listcast_group::device::{
 pub use listcast_group::headers::Headers;
 pub use outbox::EdgeOutput;
 pub use subject::{EMPTY_LEVEL, matches_subject};
+pub use topic::{SplitTopic, TopicOrigin, join_topic, split_topic};

@@ -3,10 +3,11 @@
 //! The sends of a round to one group form a [`ChainLink`] chain. So none is saved unless those before it are decided, and
 //! the device's retransmission of a failed one cannot follow a later one.
 
-use crate::ConnectionId;
 use crate::connection::Identity;
 use crate::outbox::{Caller, Outbox};
-use listcast_directory::Context;
+use crate::topic::move_send;
+use crate::{ConnectionId, TopicOrigin};
+use listcast_directory::{Context, Tenancy};
 use listcast_group::device::{ChainLink, DeviceAction, DeviceSend, is_transient};
 use listcast_group::{ErrorCode, GroupName, OperationError, Sequence};
 use listcast_wire::Time;
@@ -28,6 +29,7 @@ struct QueuedSend {
     /// `None` for a will.
     token: Option<u64>,
     group: GroupName,
+    origin: Option<TopicOrigin>,
     progress: Progress,
     is_refusal_fatal: bool,
 }
@@ -71,17 +73,37 @@ impl Publications {
     pub fn push_send(
         &mut self,
         token: Option<u64>,
-        group: GroupName,
+        (group, origin): (GroupName, Option<TopicOrigin>),
         send: Result<DeviceSend, OperationError>,
         is_refusal_fatal: bool,
     ) {
         let progress = send.map_or_else(|error| Progress::Decided(Err(error)), Progress::Sending);
-        self.sends.push_back(QueuedSend { token, group, progress, is_refusal_fatal });
+        self.sends.push_back(QueuedSend { token, group, origin, progress, is_refusal_fatal });
     }
 
     /// Ensures that no further call starts.
     pub fn cancel_sends(&mut self) {
         self.is_cancelled = true;
+    }
+
+    /// Must precede each round. Gives the waiting sends the groups that their topics have in `tenancy`.
+    pub fn follow_namespaces(&mut self, tenancy: &Tenancy) {
+        if self.in_flight_count > 0 {
+            return;
+        }
+        for QueuedSend { group, origin, progress, .. } in &mut self.sends {
+            if let Some(origin) = origin.as_mut().filter(|origin| origin.topic_version < tenancy.get_topic_version())
+                && let Progress::Sending(send) | Progress::Creating(send) = progress
+            {
+                *progress = match move_send(tenancy, (group, send), origin.is_namespace) {
+                    Ok(new_origin) => {
+                        *origin = new_origin;
+                        Progress::Sending(send.clone())
+                    }
+                    Err(error) => Progress::Decided(Err(error)),
+                };
+            }
+        }
     }
 
     /// Starts the calls of the waiting sends, unless a round is in flight.
@@ -95,7 +117,9 @@ impl Publications {
         (self.round_count, self.round_time) = (self.round_count + 1, context.now);
         let get_link_id = |index: usize| self.round_count * MAX_ROUND_LENGTH as u64 + index as u64;
         let mut absent_groups = Vec::new();
-        for (position, &(index, QueuedSend { token, group, progress, is_refusal_fatal })) in round.iter().enumerate() {
+        for (position, &(index, QueuedSend { token, group, origin, progress, is_refusal_fatal })) in
+            round.iter().enumerate()
+        {
             let is_in_group = |(_, other): &&(usize, &QueuedSend)| other.group == *group;
             let action = match progress {
                 _ if absent_groups.contains(&group) => continue,
@@ -103,7 +127,9 @@ impl Publications {
                     let previous = round[..position].iter().rfind(is_in_group).map(|&(index, _)| get_link_id(index));
                     let id = round[position + 1..].iter().find(is_in_group).map(|_| get_link_id(index));
                     let ends_at_refusal = *is_refusal_fatal && id.is_some() && context.directory.is_version_6_active();
-                    DeviceAction::Send(send.clone(), ChainLink { previous, id, ends_at_refusal })
+                    let topic_version =
+                        origin.map(|origin| origin.topic_version).filter(|_| context.directory.is_version_6_active());
+                    DeviceAction::Send(send.clone(), ChainLink { previous, id, ends_at_refusal, topic_version })
                 }
                 _ => {
                     absent_groups.push(group);
@@ -123,7 +149,7 @@ impl Publications {
         let progress = &mut self.sends[(number - self.first_number) as usize].progress;
         let code = result.as_ref().err().map(|error| error.code);
         *progress = match (std::mem::replace(progress, Progress::Decided(Ok(0))), code) {
-            // The chain was broken, perhaps only by a failover. The result of an earlier send tells.
+            // The namespaces have changed, or the chain was broken, perhaps only by a failover. An earlier result tells.
             (Progress::Sending(send), Some(ErrorCode::SequenceConflict)) | (Progress::Creating(send), None) => {
                 Progress::Sending(send)
             }

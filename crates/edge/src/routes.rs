@@ -7,9 +7,10 @@ use crate::outbox::{Outbox, Timer};
 use crate::subject::{PrefixHash, ROOT_PREFIX, iter_prefix_hashes};
 use listcast_directory::{Context, ShardId};
 use listcast_group::delivery::{Fetch, Report};
+use listcast_group::device::EVICTION_DELAY;
 use listcast_group::edge::{Attach, Attachment, FromEdge, Head, RouteTableId};
 use listcast_group::{GroupName, Position, Sequence};
-use listcast_wire::{Backoff, PeerId, Threshold, ThresholdKind};
+use listcast_wire::{Backoff, PeerId, Threshold, ThresholdKind, Time};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -83,6 +84,9 @@ pub(crate) struct Routes {
     /// The batches that a device could not take at once, oldest first: their groups, ranges and sizes.
     cached_batches: VecDeque<(GroupName, (Sequence, Sequence), usize)>,
     cached_bytes: usize,
+    /// When the shards were last polled, and when that has last ended a pause of [`EVICTION_DELAY`].
+    poll_time: Time,
+    pause_end_time: Time,
 }
 
 /// Returns the first of `names` that has at least `hash`, and those after it.
@@ -115,6 +119,9 @@ impl Routes {
         name: &GroupName,
         needs_session: bool,
     ) -> u64 {
+        if self.routes.is_empty() {
+            self.poll_time = context.now;
+        }
         let route = self.routes.entry(name.clone()).or_insert_with(|| {
             let hash = context.directory.get_group_hash(name);
             self.names.insert((hash, name.clone()));
@@ -234,7 +241,15 @@ impl Routes {
         (route.head.status_floor, route.head.last_sequence) != (old_head.status_floor, old_head.last_sequence)
     }
 
+    /// Returns whether this process has been paused since `time` for so long that it may have lost its sessions.
+    pub fn has_paused_since(&self, time: Time, now: Time) -> bool {
+        time < self.pause_end_time || (!self.routes.is_empty() && now - self.poll_time >= EVICTION_DELAY)
+    }
+
     pub fn poll_shards(&mut self, context: &Context, outbox: &mut Outbox) {
+        if context.now - std::mem::replace(&mut self.poll_time, context.now) >= EVICTION_DELAY {
+            self.pause_end_time = context.now;
+        }
         let (mut old_shards, mut next_hash) = (std::mem::take(&mut self.shards), Some(0));
         while let Some((hash, _)) = next_hash.and_then(|hash| iter_from(&self.names, hash).next()) {
             let shard = context.directory.find_shard(*hash);

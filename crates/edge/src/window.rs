@@ -1,6 +1,7 @@
 //! The deliveries that a device has yet to acknowledge.
 
 use crate::DeliveryId;
+use listcast_group::device::DeliveredMessage;
 use listcast_group::{GroupName, Sequence};
 use listcast_wire::Time;
 use std::collections::VecDeque;
@@ -14,12 +15,19 @@ pub(crate) fn is_long_wait(start_time: Time, now: Time) -> bool {
     now - start_time >= MIN_WAIT_TIME
 }
 
+pub(crate) struct OpenDelivery {
+    pub group: GroupName,
+    /// The last sequence that its ack covers.
+    pub sequence: Sequence,
+    /// Present unless it is a notice, or the device has been told of its deletion.
+    pub message: Option<DeliveredMessage>,
+}
+
 pub(crate) struct Window {
     /// It is 0 for an adoption.
     pub size: u32,
     pub is_paused: bool,
-    /// The group of each, and the last sequence that its ack covers.
-    pub deliveries: VecDeque<(GroupName, Sequence)>,
+    pub deliveries: VecDeque<OpenDelivery>,
     last_id: DeliveryId,
     /// The streams that wait for room, which they get in turn.
     pub blocked_groups: VecDeque<GroupName>,
@@ -49,17 +57,33 @@ impl Window {
         }
     }
 
-    pub fn push_delivery(&mut self, now: Time, group: &GroupName, sequence: Sequence) -> DeliveryId {
+    pub fn push_delivery(&mut self, now: Time, delivery: OpenDelivery) -> DeliveryId {
         if self.deliveries.is_empty() {
             self.activity_time = now;
         }
-        self.deliveries.push_back((group.clone(), sequence));
+        self.deliveries.push_back(delivery);
         self.last_id += 1;
         self.last_id
     }
 
+    fn get_first_id(&self) -> DeliveryId {
+        self.last_id + 1 - self.deliveries.len() as u64
+    }
+
+    /// Returns the messages of `group` that may have yet to leave the front end.
+    pub fn iter_messages(&self, group: &GroupName) -> impl Iterator<Item = (DeliveryId, DeliveredMessage)> {
+        let deliveries = (self.get_first_id()..).zip(&self.deliveries).filter(|(_, delivery)| delivery.group == *group);
+        deliveries.filter_map(|(id, delivery)| Some((id, delivery.message?)))
+    }
+
+    /// Returns false if the delivery `id` is acknowledged.
+    pub fn mark_deleted(&mut self, id: DeliveryId) -> bool {
+        let delivery = id.checked_sub(self.get_first_id()).and_then(|index| self.deliveries.get_mut(index as usize));
+        delivery.and_then(|delivery| delivery.message.take()).is_some()
+    }
+
     /// Removes the oldest delivery if the ack of `id` covers it.
-    pub fn pop_delivery(&mut self, now: Time, id: DeliveryId) -> Option<(GroupName, Sequence)> {
+    pub fn pop_delivery(&mut self, now: Time, id: DeliveryId) -> Option<OpenDelivery> {
         let is_covered = self.deliveries.len() as u64 > self.last_id.saturating_sub(id);
         self.deliveries.pop_front_if(|_| is_covered).inspect(|_| self.activity_time = now)
     }

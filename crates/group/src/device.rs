@@ -20,6 +20,8 @@ use serde::{Deserialize, Serialize};
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
+/// The names of MQTT's sessions and of its own groups start with this, and no topic may.
+pub const RESERVED_PREFIX: &str = "$listcast/";
 /// The largest number of filters of one session that have not ended.
 pub const MAX_SUBSCRIPTION_COUNT: usize = 256;
 /// The largest number of groups in a record, and of filters in one of them. It includes those that have ended.
@@ -30,6 +32,14 @@ pub const MAX_SUBJECT_BYTES: usize = MAX_KEY_BYTES;
 pub const MAX_ACK_COUNT: usize = 4096;
 /// The size limit of [`SessionState::front_end_state`].
 pub const MAX_STATE_BYTES: usize = 128 << 10;
+/// The largest number of sessions that one shard stores for one [`SessionScope::account`].
+pub const MAX_ACCOUNT_SESSION_COUNT: u32 = 1024;
+/// The length limit of [`DeviceAction::FindDeleted`].
+pub const MAX_CHECKED_MESSAGE_COUNT: usize = 1024;
+/// The result of a claim whose session has the other device of its [`SessionScope`].
+pub const OTHER_DEVICE: Epoch = Epoch::MAX;
+/// An edge keeps its sessions for this long after it is marked down, so that its devices can resume before their wills.
+pub const EVICTION_DELAY: std::time::Duration = std::time::Duration::from_secs(10);
 /// A yielding claim must reach its shard within this time after the start of its connection.
 pub const YIELD_PERIOD: std::time::Duration = std::time::Duration::from_secs(1);
 /// The only admin of a group that a device has created. Such a group is deleted once it has no member and no value.
@@ -69,9 +79,12 @@ pub struct ChainLink {
     pub id: Option<u64>,
     /// Whether that one is refused after a refusal of this one, except for an absent group. Needs protocol version 6.
     pub ends_at_refusal: bool,
+    /// Present if the group comes from a topic. The send is refused as a sequence conflict if a later change of the
+    /// namespaces concerns that group. Needs protocol version 6.
+    pub topic_version: Option<u32>,
 }
 
-implement_extended_serde!(ChainLink { previous, [id + ends_at_refusal] });
+implement_extended_serde!(ChainLink { previous, [id + ends_at_refusal, topic_version] });
 
 /// Returns whether a repetition of the call may have another result.
 pub fn is_transient(error: &OperationError) -> bool {
@@ -118,9 +131,38 @@ pub struct SessionState {
     pub front_end_state: Bytes,
     /// Whether a restore or a forced recovery may have undone changes of the record since `front_end_state` was saved.
     pub is_restored: bool,
+    /// Whether the owner's claim has displaced a delayed will, which only [`DeviceAction::ClearDueWill`] cancels.
+    pub has_displaced_will: bool,
 }
 
-implement_extended_serde!(SessionState { groups, [due_will + is_restored], front_end_state });
+implement_extended_serde!(SessionState { groups, [due_will + is_restored, has_displaced_will], front_end_state });
+
+/// Separates the sessions of one name by their tenants. Each is the record of another device, in the same shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionScope {
+    /// The tenant: what each of its groups and subjects starts with.
+    pub prefix: String,
+    /// The hash of the prefix and the user.
+    pub account: u64,
+    /// Whether [`MAX_ACCOUNT_SESSION_COUNT`] applies.
+    pub is_limited: bool,
+    /// The device of the name alone. Earlier releases have used it for every prefix.
+    pub unscoped_device: PeerId,
+    /// The device of the prefix and the name.
+    pub scoped_device: PeerId,
+}
+
+impl SessionScope {
+    /// Returns the device of a new session, unless another tenant has it.
+    pub fn get_default_device(&self) -> PeerId {
+        if self.prefix.is_empty() { self.unscoped_device } else { self.scoped_device }
+    }
+
+    /// Returns the one of both devices that is not `device`.
+    pub fn get_other_device(&self, device: PeerId) -> PeerId {
+        if device == self.scoped_device { self.unscoped_device } else { self.scoped_device }
+    }
+}
 
 /// What a new connection asks of its session.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,7 +203,7 @@ pub enum DeviceAction {
     },
     /// Replaces or removes an entry of [`SessionState::groups`].
     SetFilters(GroupName, Option<Vec<Filter>>),
-    /// Clears [`SessionState::due_will`].
+    /// Clears [`SessionState::due_will`], and cancels a displaced will.
     ClearDueWill,
     /// Creates the group if it is absent, with [`AUTOMATIC_ADMIN`].
     Create,
@@ -191,6 +233,8 @@ pub enum DeviceAction {
         /// Present if the connection has ended, so that a claim of the last [`YIELD_PERIOD`] may be that of a later one. It
         /// then also yields 0 while it would displace that connection, or take anything from its session.
         yield_terms: Option<YieldTerms>,
+        /// If it is present, the claim yields [`OTHER_DEVICE`] and has no effect unless the call has the tenant's device.
+        scope: Option<Box<SessionScope>>,
     },
     /// Like [`Self::Release`], for a connection that was never established. Its will is dropped, and the delayed will that
     /// its claim has displaced is pending again. Needs protocol version 6.
@@ -208,6 +252,20 @@ pub enum DeviceAction {
     /// Like [`Self::Mark`], for the end of a filter. A compact group keeps the present values that the device is owed, also
     /// if they are replaced. Needs protocol version 6.
     EndFilter,
+    /// Like [`Self::Leave`], for a device that has acknowledged all that its filters were owed. So it misses no message
+    /// that has followed their ends. Needs protocol version 6.
+    LeaveAcknowledged,
+    /// Yields the number, from 1, of the first of these messages that has been deleted. Needs protocol version 6.
+    FindDeleted(Vec<DeliveredMessage>),
+}
+
+/// A message that a device has yet to acknowledge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeliveredMessage {
+    /// Its position in the group.
+    pub sequence: Sequence,
+    /// Whether it is a retained value from before the filter. One that was replaced may then count as deleted.
+    pub is_value: bool,
 }
 
 /// An operation of an edge for one device. The edge has authorized it.
@@ -266,6 +324,9 @@ impl DeviceCall {
         check_device(self.device)?;
         match &self.action {
             DeviceAction::SetState(state) => check_range("the state length", state.len(), 0..=MAX_STATE_BYTES),
+            DeviceAction::FindDeleted(messages) => {
+                check_range("the message count", messages.len(), 0..=MAX_CHECKED_MESSAGE_COUNT)
+            }
             DeviceAction::Send(send, _)
             | DeviceAction::Claim(_, SessionTerms { will: Some(StoredWill { send, .. }), .. })
             | DeviceAction::ConditionalClaim {
@@ -286,6 +347,7 @@ impl DeviceCall {
                 terms.will.as_ref().map_or(0, |will| will.send.payload.len())
             }
             DeviceAction::SetState(state) => state.len(),
+            DeviceAction::FindDeleted(messages) => size_of_val(&messages[..]),
             DeviceAction::SetFilters(_, filters) => {
                 filters.iter().flatten().map(|filter| size_of::<Filter>() + filter.pattern.len()).sum()
             }

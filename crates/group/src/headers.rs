@@ -19,6 +19,12 @@ pub struct Headers {
     /// The application's names and values, in order.
     #[n(2)]
     pub properties: Vec<(String, String)>,
+    /// The application's bytes that would be too long as text. Earlier releases ignore them.
+    #[cbor(n(3), with = "minicbor::bytes")]
+    pub binary_property: Option<Vec<u8>>,
+    /// Present in a stored will that has a topic. It says whether no separator is between the group and the subject.
+    #[n(4)]
+    pub is_namespace_topic: Option<bool>,
 }
 
 impl Headers {
@@ -62,10 +68,21 @@ impl crate::Response {
 mod tests {
     use super::*;
 
+    /// They count for an idempotency key.
+    #[test]
+    fn headers_without_later_fields_keep_the_released_bytes() {
+        let headers = Headers { subject: "a".into(), ..Headers::default() };
+        assert_eq!(headers.prepend_to(b"b")[..], [7, 0x80, 0, 0x83, 0x61, b'a', 0xF6, 0x80, b'b']);
+    }
+
     #[test]
     fn only_the_payload_of_a_device_has_headers() {
-        let headers =
-            Headers { subject: "a/b".into(), session: Some("s".into()), properties: vec![Default::default()] };
+        let headers = Headers {
+            subject: "a/b".into(),
+            session: Some("s".into()),
+            properties: vec![Default::default()],
+            ..Headers::default()
+        };
         let (stored, device, peer) = (headers.prepend_to(b"body"), PeerId::from_device_hash([1; 11]), PeerId([1; 16]));
         assert_eq!(
             (Headers::decode_prefix(device, &stored), strip_headers(device, &stored)),

@@ -51,6 +51,8 @@ pub enum RefusalReason {
     DeviceRevoked,
     /// From version 6 on.
     TokenRevoked,
+    /// Needs protocol version 6.
+    TooManySessions,
 }
 
 /// A shard's refusal of a call.
@@ -78,6 +80,10 @@ impl Refusal {
             GroupExists => (Code::GroupExists, format!("group {group:?} exists already")),
             NotMember => (Code::NotMember, format!("this peer is not a member of group {group:?}")),
             DeviceRevoked => (Code::Forbidden, "the ID of this device's session has been revoked".into()),
+            TooManySessions => (
+                Code::StorageFull,
+                format!("the user has {value} sessions in the shard of this one, which is the limit"),
+            ),
             TokenRevoked => (Code::Unauthorized, format!("the token with the ID {value} has been revoked")),
             NotAdmin => (Code::Forbidden, format!("this peer is not an admin of group {group:?}")),
             OutsideLimits => (Code::InvalidRequest, format!("a parameter for group {group:?} is outside its limits")),

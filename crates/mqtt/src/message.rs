@@ -1,8 +1,9 @@
 //! Converts between a PUBLISH packet and a device's message, whose properties carry the QoS and those of MQTT 5.
 
+use crate::connection::Policy;
 use crate::refusal::{Reason, Refusal};
-use crate::topic::{Target, is_valid_text, is_valid_topic};
-use listcast_edge::{DeviceMessage, Publication};
+use crate::topic::{Target, find_target, is_valid_text, is_valid_topic};
+use listcast_edge::{DeviceMessage, Publication, TopicOrigin};
 use rmqtt_codec::types::Publish;
 use rmqtt_codec::v5::{PublishProperties, QoS};
 use std::num::NonZeroU32;
@@ -16,11 +17,16 @@ const EXPIRY_SECONDS: &str = "\0e";
 const CONTENT_TYPE: &str = "\0t";
 const RESPONSE_TOPIC: &str = "\0r";
 const CORRELATION_DATA: &str = "\0c";
+/// Longer Correlation Data is stored as bytes. Shorter data keeps the hexadecimal form, which earlier releases need.
+const MAX_HEXADECIMAL_BYTES: usize = 1024;
 
 /// Checks the content of `publish`, and returns its publication.
-pub(crate) fn create_publication(target: Target, publish: Publish) -> Result<Publication, Refusal> {
+pub(crate) fn create_publication(policy: &Policy, publish: Publish) -> Result<Publication, Refusal> {
+    let Target { group, subject, is_namespace } = find_target(&policy.tenancy, &policy.topic_prefix, &publish.topic)?;
     let Publish { qos, retain, payload, properties, .. } = publish;
-    let source = properties.unwrap_or_default();
+    let mut source = properties.unwrap_or_default();
+    let binary_data =
+        source.correlation_data.take_if(|data| data.len() > MAX_HEXADECIMAL_BYTES && policy.is_version_6_active);
     let mut texts = source.user_properties.iter().flat_map(|(name, value)| [name, value]).chain(&source.content_type);
     Reason::ImplementationSpecific
         .require(texts.all(|text| is_valid_text(text)), format_args!("a property contains a control character"))?;
@@ -45,10 +51,12 @@ pub(crate) fn create_publication(target: Target, publish: Publish) -> Result<Pub
     let user_properties = source.user_properties.iter().map(|(name, value)| (name.to_string(), value.to_string()));
     Ok(Publication {
         properties: reserved.chain(user_properties).collect(),
+        binary_property: binary_data.map(Vec::from),
+        topic_origin: Some(TopicOrigin { is_namespace, topic_version: policy.tenancy.get_topic_version() }),
         is_retained: retain,
         idempotency_key: key.map(|(_, key)| key.to_string()),
         creates_group: true,
-        ..Publication::new(target.group, target.subject, payload)
+        ..Publication::new(group, subject, payload)
     })
 }
 
@@ -61,6 +69,7 @@ pub(crate) fn read_properties(
 ) -> Option<(QoS, PublishProperties)> {
     // A peer's message has no properties.
     let (mut qos, mut properties) = (QoS::AtLeastOnce, PublishProperties::default());
+    properties.correlation_data = message.headers.binary_property.clone().map(Into::into);
     for (name, value) in &message.headers.properties {
         match name.as_str() {
             QOS => qos = value.parse::<u8>().ok().and_then(|level| level.try_into().ok()).unwrap_or(qos),

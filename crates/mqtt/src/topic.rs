@@ -1,13 +1,12 @@
 //! Maps topics to groups and subjects, and topic filters to groups and patterns.
 
 use crate::refusal::{Reason, Refusal};
-use listcast_directory::Tenancy;
-use listcast_edge::{EMPTY_LEVEL, MAX_SUBJECT_BYTES};
+use listcast_directory::{Tenancy, TopicChange, TopicRule};
+use listcast_edge::{MAX_SUBJECT_BYTES, SplitTopic, split_topic};
 use listcast_group::GroupName;
+pub(crate) use listcast_group::device::RESERVED_PREFIX;
 use std::ops::Bound::{Included, Unbounded};
 
-/// The names of sessions start with this, and no topic may.
-pub(crate) const RESERVED_PREFIX: &str = "$listcast/";
 /// A subscriber of this topic gets the notices of gaps and removals.
 pub(crate) const GAP_TOPIC: &str = "$listcast/gap";
 const MAX_TOPIC_BYTES: usize = GroupName::MAX_BYTES + 1 + MAX_SUBJECT_BYTES;
@@ -80,42 +79,57 @@ pub(crate) fn covers_filter(outer: &str, inner: &str) -> bool {
     inner_levels.next().is_none()
 }
 
+/// Returns the text before the first wildcard of `name`, if it has one.
+fn find_literal(name: &str) -> Option<&str> {
+    name.find(WILDCARDS).map(|index| &name[..index])
+}
+
 /// Returns the target of a valid topic or filter, which `prefix` precedes.
 pub(crate) fn find_target(tenancy: &Tenancy, prefix: &str, topic: &str) -> Result<Target, Refusal> {
     let name = [prefix, topic].concat();
-    let namespace = tenancy.find_namespace(&name);
-    let namespace_prefix = namespace.map_or("", |namespace| &namespace.prefix);
-    let level_count = namespace
-        .and_then(|namespace| namespace.group_levels)
-        .map_or(namespace_prefix.matches('/').count() + 1, usize::from);
-    let group_bytes = name.split('/').take(level_count).map(|level| level.len() + 1).sum::<usize>().saturating_sub(1);
-    let is_namespace = group_bytes < namespace_prefix.len();
-    let (group, rest) = name.split_at(group_bytes.max(namespace_prefix.len()));
-    if let Some(literal) = name.find(WILDCARDS).map(|index| &name[..index]) {
+    let rule = tenancy.find_topic_rule(&name);
+    let SplitTopic { group, subject, is_namespace } = split_topic(rule, &name);
+    if let Some(literal) = find_literal(&name) {
         let next_namespace = tenancy.namespaces().range::<str, _>((Included(literal), Unbounded)).next();
-        let spans_namespace = namespace.is_none() && next_namespace.is_some_and(|(next, _)| next.starts_with(literal));
+        let spans_namespace = rule.is_none() && next_namespace.is_some_and(|(next, _)| next.starts_with(literal));
         Reason::UnsupportedWildcard.require(
             group.len() <= literal.len() && !spans_namespace,
             format_args!("the filter {topic:?} spans groups; a wildcard must follow the levels that name the group"),
         )?;
     }
-    let subject = match if is_namespace { Some(rest) } else { rest.strip_prefix('/') } {
-        Some(rest) if rest.split('/').next() == Some("") => [EMPTY_LEVEL, rest].concat(),
-        subject => subject.unwrap_or_default().to_owned(),
-    };
     let reason = if name.contains(WILDCARDS) { Reason::InvalidFilter } else { Reason::InvalidTopic };
     let group = group.parse().ok().filter(|_| subject.len() <= MAX_SUBJECT_BYTES && !name.starts_with(RESERVED_PREFIX));
     let group = group.ok_or_else(|| {
+        let level_count = rule.map_or(1, |rule| rule.level_count);
         let limits = format_args!("1 to {} bytes, and the rest at most {MAX_SUBJECT_BYTES}", GroupName::MAX_BYTES);
         reason.with_message(format!("the first {level_count} levels of {name:?} name its group and must have {limits}"))
     })?;
     Ok(Target { group, subject, is_namespace })
 }
 
+/// Returns the second target of a `filter` whose final `#` also matches a topic outside its namespace: `flat` for `flat/#`.
+pub(crate) fn find_parent_target(tenancy: &Tenancy, prefix: &str, filter: &str) -> Option<Target> {
+    let parent = filter.strip_suffix("/#").filter(|parent| !parent.is_empty())?;
+    let target = find_target(tenancy, prefix, parent).ok()?;
+    let subject = if target.subject.is_empty() { "#".into() } else { target.subject + "/#" };
+    (find_target(tenancy, prefix, filter).ok()?.group != target.group).then_some(Target { subject, ..target })
+}
+
+/// Returns whether the messages of the filter with `target` have gone to another group since `topic_version`.
+pub(crate) fn has_moved_since(tenancy: &Tenancy, topic_version: u32, target: &Target) -> bool {
+    let name = listcast_edge::join_topic(&target.group, &target.subject, target.is_namespace);
+    tenancy.iter_topic_changes(topic_version).any(|TopicChange { prefix, level_count }| {
+        if !name.starts_with(prefix.as_str()) {
+            return find_literal(&name).is_some_and(|literal| prefix.starts_with(literal));
+        }
+        let rule = level_count.map(|level_count| TopicRule { prefix, level_count });
+        split_topic(rule, &name).group != target.group.as_str()
+    })
+}
+
 /// Returns the topic or the filter of a target, without `prefix`.
 pub(crate) fn join_topic(prefix: &str, group: &GroupName, subject: &str, is_namespace: bool) -> String {
-    let separator = if is_namespace || subject.is_empty() { "" } else { "/" };
-    let mut topic = [group.as_str(), separator, subject.strip_prefix(EMPTY_LEVEL).unwrap_or(subject)].concat();
+    let mut topic = listcast_edge::join_topic(group, subject, is_namespace);
     // A peer's message to the group `prefix` keeps that as its topic, which must not be empty.
     if topic.starts_with(prefix) && topic.len() > prefix.len() {
         topic.drain(..prefix.len());
@@ -133,7 +147,7 @@ pub(crate) fn sanitize_topic(topic: String) -> String {
 mod tests {
     use super::*;
     use listcast_directory::{Change, ClusterSettings, Directory, Namespace, TenancyChange};
-    use listcast_edge::matches_subject;
+    use listcast_edge::{EMPTY_LEVEL, matches_subject};
     use std::sync::Arc;
 
     fn create_tenancy() -> Arc<Tenancy> {
@@ -154,6 +168,7 @@ mod tests {
             ("room", "room", ""),
             ("room/", "room", EMPTY_LEVEL),
             ("room/1/chat", "room", "1/chat"),
+            ("/x/y", "/", "x/y"),
             ("a/b", "a/b", ""),
             ("a/b/c/d/#", "a/b/c", "d/#"),
             ("flat/x/y", "flat/", "x/y"),
@@ -167,7 +182,7 @@ mod tests {
         for filter in ["#", "+/x", "a/b/+", "a/#", "team/#", "team/+/c", "team/b/#"] {
             assert_eq!(find_target(&tenancy, "", filter).unwrap_err().reason, Reason::UnsupportedWildcard, "{filter}");
         }
-        for topic in ["/x".into(), "x".repeat(256), format!("x/{}", "y".repeat(256))] {
+        for topic in ["x".repeat(256), format!("x/{}", "y".repeat(256))] {
             assert_eq!(find_target(&tenancy, "", &topic).unwrap_err().reason, Reason::InvalidTopic, "{topic}");
         }
     }

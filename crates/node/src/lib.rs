@@ -85,8 +85,8 @@ pub use listcast_directory::{
     ProtocolVersion, Release, Right, Rights, ShardId, Tenancy, TokenId,
 };
 pub use listcast_edge::{
-    ConnectOptions, Delivery, DeviceCommand, DeviceEvent, DeviceMessage, Filter, Headers, Publication, Subscribe, Will,
-    get_device_id,
+    Account, ConnectOptions, Delivery, DeviceCommand, DeviceEvent, DeviceMessage, Filter, Headers, Publication,
+    Subscribe, TopicOrigin, Will, get_device_id,
 };
 pub use listcast_group::{
     CreateOptions, ErrorCode, Event, GapReason, GroupInfo, GroupName, GroupSettings, GroupUpdate, MemberInfo,

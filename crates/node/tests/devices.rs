@@ -4,8 +4,8 @@ mod common;
 
 use common::{TestCluster, expect_messages, run_with_timeout, send_messages, wait_for_counter};
 use listcast_node::{
-    ConnectOptions, Delivery, Device, DeviceCommand, DeviceEvent, ErrorCode, GroupName, Node, Publication, Sequence,
-    Subscribe, SubscribeOptions, Will,
+    Account, ConnectOptions, Delivery, Device, DeviceCommand, DeviceEvent, ErrorCode, GroupName, Node, Publication,
+    Sequence, Subscribe, SubscribeOptions, Will,
 };
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -93,5 +93,42 @@ async fn session_survives_a_restart_and_a_dropped_device_sends_its_will() {
     drop(connect(&cluster.nodes[0], ConnectOptions { will: Some(will), ..create_options("phone") }, 0).await);
     wait_for_counter(&cluster.nodes[0], "edge_publication_count", 1).await;
     expect_deliveries(&mut connect(&cluster.nodes[0], create_options("observer"), 1).await, 1..=1).await;
+    cluster.abort_nodes().await;
+}
+
+#[tokio::test]
+async fn shard_stores_a_limited_number_of_sessions_of_one_user() {
+    let mut cluster = TestCluster::create(1, 1);
+    cluster.add_node().await;
+    let directory = cluster.nodes[0].get_directory().await.unwrap();
+    let names = (0..).map(|index| format!("session-{index}").parse::<GroupName>().unwrap());
+    let mut names = names.filter(|name| directory.find_group_shard(name) == directory.find_shard(0));
+    let create_options = |session: &GroupName, prefix: &str| ConnectOptions {
+        account: Some(Account { prefix: prefix.into(), user: "alice".into() }),
+        ..ConnectOptions::new(session.clone())
+    };
+    let (stored_names, mut devices) = (Vec::from_iter(names.by_ref().take(1024)), Vec::new());
+    for name in &stored_names {
+        devices.push(cluster.nodes[0].connect_device(create_options(name, "a/")).await.unwrap());
+    }
+    for mut device in devices {
+        assert!(matches!(receive_event(&mut device).await, DeviceEvent::Connected { .. }));
+    }
+    cluster.nodes[0].shutdown().await.unwrap();
+    cluster.restart_node(0).await;
+    let (node, new_name) = (&cluster.nodes[0], names.next().unwrap());
+    let event = receive_event(&mut node.connect_device(create_options(&new_name, "a/")).await.unwrap()).await;
+    assert!(matches!(&event, DeviceEvent::Closed(Err(error)) if error.code == ErrorCode::StorageFull), "{event:?}");
+    connect(node, create_options(&new_name, "b/"), 0).await;
+    let options = ConnectOptions { expiry: Some(Duration::ZERO), ..create_options(&stored_names[0], "a/") };
+    drop(connect(node, options, 0).await);
+    run_with_timeout(async {
+        while let DeviceEvent::Closed(_) =
+            node.connect_device(create_options(&new_name, "a/")).await.unwrap().recv().await
+        {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
     cluster.abort_nodes().await;
 }

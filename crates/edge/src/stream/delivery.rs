@@ -1,12 +1,13 @@
 //! Delivers a stream's messages and gaps from its route's cache, and fetches what that lacks.
 
-use super::{PendingChange, Removal, Stream};
+use super::{PendingChange, Removal, Stream, StreamCall};
 use crate::cache::Content;
 use crate::connection::Link;
-use crate::{Delivery, DeviceMessage, matches_subject};
+use crate::{Delivery, DeliveryId, DeviceEvent, DeviceMessage, matches_subject};
 use listcast_group::delivery::{GroupStatus, classify_expired_gap};
+use listcast_group::device::DeviceAction;
 use listcast_group::protocol::Interval;
-use listcast_group::{GapReason, Sequence};
+use listcast_group::{GapReason, Response, Sequence};
 use std::sync::Arc;
 
 /// Returns the end and the reason of the gap that `status` shows after `after`, if it shows one.
@@ -25,8 +26,33 @@ impl Stream {
     /// Takes the answer to the stream's attach.
     pub fn handle_attachment(&mut self, status: GroupStatus) {
         (self.attach_id, self.status) = (None, None);
-        self.drop_passed_values(&status);
+        // Each deletion makes the stream attach again.
+        self.needs_deletion_check = true;
         self.adopt_status(status);
+    }
+
+    /// Returns whether it has asked the group which of the unacknowledged messages are deleted. A status lists no value.
+    pub(super) fn check_deletions(&mut self, link: &mut Link) -> bool {
+        let is_due = std::mem::take(&mut self.needs_deletion_check) && self.unacknowledged_count > 0;
+        if !(is_due && link.is_serving && link.context.directory.is_version_6_active()) {
+            return false;
+        }
+        let has_deletions = self.status.as_ref().is_none_or(|status| !status.deletions.sequences.is_empty());
+        let messages = link.window.iter_messages(&self.group).filter(|(_, message)| has_deletions || message.is_value);
+        let (ids, messages): (Vec<_>, Vec<_>) = messages.unzip();
+        if !ids.is_empty() {
+            self.call_group(link, StreamCall::FindDeleted(ids), DeviceAction::FindDeleted(messages));
+        }
+        self.call.is_some()
+    }
+
+    pub(super) fn handle_deleted(&mut self, link: &mut Link, ids: &[DeliveryId], response: Option<Response>) {
+        let Some(Response::Acked { sequence: number @ 1.. }) = response else { return };
+        let Some(&id) = ids.get(number as usize - 1) else { return };
+        self.needs_deletion_check = true;
+        if link.window.mark_deleted(id) && link.is_serving {
+            link.push_event(DeviceEvent::Deleted(id));
+        }
     }
 
     /// Takes the status in the answer to a fetch, unless the stream has yet to attach or has a newer one.
@@ -60,6 +86,7 @@ impl Stream {
     }
 
     pub(super) fn wait_for_window(&mut self, link: &mut Link) {
+        self.value_reads.iter_mut().for_each(|read| read.is_delayed = true);
         if !std::mem::replace(&mut self.is_blocked, true) {
             link.window.blocked_groups.push_back(self.group.clone());
         }

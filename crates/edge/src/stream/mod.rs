@@ -5,10 +5,10 @@ mod delivery;
 mod requests;
 mod values;
 
-use crate::Delivery;
 use crate::connection::Link;
 use crate::outbox::{Caller, Timer};
 use crate::subject::{PrefixHash, hash_pattern_prefix};
+use crate::{Delivery, DeliveryId};
 use listcast_group::delivery::GroupStatus;
 use listcast_group::device::{DeviceAck, DeviceAction, Filter, FilterEnd};
 use listcast_group::{GroupName, Operation, OperationError, Response, Sequence};
@@ -17,7 +17,7 @@ use requests::PendingChange;
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
-use values::ValueRead;
+use values::{UnacknowledgedRead, ValueRead};
 
 /// The acks of this time share one call per group.
 pub(crate) const ACK_DELAY: Duration = Duration::from_millis(250);
@@ -31,6 +31,12 @@ enum StreamCall {
     Suspend,
     Mark,
     ReadValues,
+    /// Reads the first page of the pending subscribe.
+    ReadFirstValues,
+    /// Asks whether a value of the page that has waited is deleted.
+    CheckValues,
+    /// Has the deliveries of the messages.
+    FindDeleted(Vec<DeliveryId>),
     Leave,
     Ack(Sequence),
 }
@@ -53,10 +59,15 @@ pub(crate) struct Stream {
     prefixes: SmallVec<[PrefixHash; 2]>,
     /// Whether the device is known to be no member.
     has_left: bool,
+    /// Whether the device has acknowledged all that the last filters were owed.
+    has_completed_filters: bool,
+    /// Whether a message may have been deleted since its delivery.
+    needs_deletion_check: bool,
     /// Whether its membership is known to have ended after its last filter, while it is still owed messages.
     is_suspended: bool,
     changes: VecDeque<PendingChange>,
     value_reads: VecDeque<ValueRead>,
+    unacknowledged_reads: Vec<UnacknowledgedRead>,
     call: Option<StreamCall>,
     attach_id: Option<u64>,
     status: Option<Box<GroupStatus>>,
@@ -80,6 +91,9 @@ impl Stream {
             filters: None,
             prefixes: SmallVec::new(),
             has_left: false,
+            has_completed_filters: false,
+            needs_deletion_check: false,
+            unacknowledged_reads: Vec::new(),
             is_suspended: false,
             changes: VecDeque::new(),
             value_reads: VecDeque::new(),
@@ -156,7 +170,8 @@ impl Stream {
 
     /// Returns whether the connection needs the stream no more.
     pub fn is_finished(&self, is_closing: bool) -> bool {
-        let is_settled = is_closing && !self.get_filters().is_empty() && self.find_unsaved_cursor().is_none();
+        let is_saved = self.find_unsaved_cursor().is_none() && !self.has_acknowledged_read();
+        let is_settled = is_closing && !self.get_filters().is_empty() && is_saved;
         let is_gone =
             self.filters.is_none() && self.changes.is_empty() && (is_closing || self.unacknowledged_count == 0);
         self.call.is_none() && (is_settled || is_gone)
@@ -181,6 +196,9 @@ impl Stream {
 
     /// Saves the filters for which `is_kept` holds, with `added`, and without those that are complete.
     fn replace_filters(&mut self, link: &mut Link, is_kept: impl Fn(&Filter) -> bool, added: Option<Filter>) {
+        let is_completed = |filter: &Filter| self.is_complete(filter);
+        self.has_completed_filters = self.get_filters().iter().filter(|filter| !is_kept(filter)).count()
+            == usize::from(added.as_ref().is_some_and(is_completed));
         let filters = self.get_filters().iter().filter(|filter| is_kept(filter)).cloned().chain(added);
         self.save_filters(link, Some(filters.filter(|filter| !self.is_complete(filter)).collect()));
     }
@@ -221,11 +239,14 @@ impl Stream {
 
     /// Returns whether a further step may be possible.
     fn take_step(&mut self, link: &mut Link) -> bool {
-        if self.continue_removal(link) || self.deliver_values(link) {
+        if self.continue_removal(link) || self.check_deletions(link) || self.deliver_values(link) {
             return true;
         }
         if self.has_complete_filter() {
             self.replace_filters(link, |_| true, None);
+        } else if self.has_acknowledged_read() {
+            self.save_acknowledged_reads(link);
+            return true;
         } else if !self.is_suspended && self.can_suspend(link) && self.is_suspension_next(link) {
             self.call_group(link, StreamCall::Suspend, DeviceAction::Suspend);
         } else if self.is_removal_unstored() && link.is_serving {
@@ -235,6 +256,9 @@ impl Stream {
         } else if self.filters.as_ref().is_some_and(Vec::is_empty) {
             match self.has_left {
                 // The receipts of the group would otherwise count the device's last messages as missed.
+                false if self.has_completed_filters && link.context.directory.is_version_6_active() => {
+                    self.call_group(link, StreamCall::Leave, DeviceAction::LeaveAcknowledged);
+                }
                 false if self.acknowledged > self.saved => self.save_cursor(link),
                 false => self.call_group(link, StreamCall::Leave, DeviceAction::Leave),
                 true => self.save_filters(link, None),
@@ -289,6 +313,9 @@ impl Stream {
     pub fn handle_result(&mut self, link: &mut Link, result: Result<Response, OperationError>) {
         match (self.call.take().expect("only a stream with a call gets a result"), result) {
             (StreamCall::ReadValues, result) => self.handle_values(result.ok()),
+            (StreamCall::ReadFirstValues, result) => self.handle_first_values(result.ok()),
+            (StreamCall::CheckValues, result) => self.handle_checked_values(result.ok()),
+            (StreamCall::FindDeleted(ids), result) => self.handle_deleted(link, &ids, result.ok()),
             (StreamCall::Ack(sequence), _) => self.mark_saved(sequence),
             (StreamCall::Suspend, _) => self.is_suspended = true,
             (_, Err(error)) => self.fail_change(link, error),
@@ -322,13 +349,17 @@ impl Stream {
     /// Handles the device's ack of a delivery, after which `delivered` was `sequence`. Returns whether a step may follow.
     pub fn handle_ack(&mut self, link: &mut Link, sequence: Sequence) -> bool {
         self.unacknowledged_count -= 1;
+        self.unacknowledged_reads.iter_mut().for_each(UnacknowledgedRead::handle_ack);
         // No earlier delivery is unacknowledged when a notice is delivered.
         if matches!(self.removal, Removal::Delivered(_)) {
             self.removal = Removal::Acknowledged;
         }
         self.raise_cursor(link, sequence);
         let is_removal_due = self.unacknowledged_count == 0 && !self.is_membership_open();
-        self.removal == Removal::Acknowledged || is_removal_due || self.has_complete_filter()
+        self.removal == Removal::Acknowledged
+            || is_removal_due
+            || self.has_complete_filter()
+            || self.has_acknowledged_read()
     }
 
     /// Raises the cursor to `sequence`, or to `delivered` if the device has acknowledged everything.

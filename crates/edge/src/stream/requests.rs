@@ -4,6 +4,7 @@
 
 use super::{Stream, StreamCall, ValueRead};
 use crate::connection::Link;
+use crate::window::is_long_wait;
 use crate::{DeviceEvent, Subscribe};
 use listcast_group::device::{DeviceAction, Filter, FilterEnd};
 use listcast_group::{OperationError, Sequence};
@@ -23,6 +24,8 @@ pub(super) struct PendingChange {
     start_time: Time,
     change: Change,
     boundary: Option<Sequence>,
+    /// The values of a subscribe, once it has a boundary.
+    pub value_read: Option<Box<ValueRead>>,
     /// Whether it has added a filter that the session did not have.
     is_new_filter: bool,
 }
@@ -30,7 +33,7 @@ pub(super) struct PendingChange {
 impl PendingChange {
     /// Forgets the boundary, because a removal has ended the membership that it belongs to.
     pub fn restart(&mut self) {
-        self.boundary = None;
+        (self.boundary, self.value_read) = (None, None);
     }
 }
 
@@ -40,7 +43,14 @@ fn is_current_filter(filter: &Filter, pattern: &str) -> bool {
 
 impl Stream {
     pub fn push_change(&mut self, token: u64, start_time: Time, change: Change) {
-        self.changes.push_back(PendingChange { token, start_time, change, boundary: None, is_new_filter: false });
+        self.changes.push_back(PendingChange {
+            token,
+            start_time,
+            change,
+            boundary: None,
+            value_read: None,
+            is_new_filter: false,
+        });
     }
 
     /// Returns when the oldest unanswered change was requested.
@@ -83,7 +93,7 @@ impl Stream {
         self.changes.front().map_or(!link.window.is_paused, |pending| matches!(pending.change, Change::Unsubscribe(_)))
     }
 
-    fn find_filter(&self, pattern: &str) -> Option<&Filter> {
+    pub(super) fn find_filter(&self, pattern: &str) -> Option<&Filter> {
         self.get_filters().iter().find(|filter| is_current_filter(filter, pattern))
     }
 
@@ -147,17 +157,34 @@ impl Stream {
             (Some(boundary), existing) => {
                 let is_new_filter = existing.is_none() || self.changes[0].is_new_filter;
                 // A read that is unfinished starts again, so that a device which sends no acks has one per filter.
-                let read_index = self.value_reads.iter().position(|read| read.pattern == *pattern);
-                let has_values = read_index.is_some() || (needs_values && (repeats_values || is_new_filter));
-                let has_backlog = self.saved + 1 < boundary && link.context.directory.is_version_6_active();
-                let value_boundary = (has_values && has_backlog)
-                    .then_some(boundary)
-                    .or(existing.and_then(|filter| filter.value_boundary));
+                let is_reading = self.value_reads.iter().any(|read| read.pattern == *pattern);
+                let needs_read = self.changes[0].value_read.is_some()
+                    || is_reading
+                    || (needs_values && (repeats_values || is_new_filter));
+                let has_values = match &self.changes[0].value_read {
+                    None if needs_read => {
+                        self.start_first_values(link, ValueRead::new(pattern.clone(), options, boundary));
+                        return true;
+                    }
+                    read => read.as_ref().is_some_and(|read| !read.is_finished()),
+                };
+                let is_stored = has_values && link.is_durable && link.context.directory.is_version_6_active();
+                let value_boundary = match needs_read {
+                    true => is_stored.then_some(boundary),
+                    false => existing.and_then(|filter| filter.value_boundary),
+                };
                 let first_sequence = existing.map_or(boundary, |filter| filter.first_sequence);
                 let added = Filter { pattern: pattern.clone(), options, first_sequence, end: None, value_boundary };
-                if existing == Some(&added) {
-                    read_index.and_then(|index| self.value_reads.remove(index));
-                    self.value_reads.extend(has_values.then(|| ValueRead::new(pattern.clone(), options, boundary)));
+                let is_saved = existing == Some(&added);
+                if needs_read {
+                    self.value_reads.retain(|read| read.pattern != *pattern);
+                    self.unacknowledged_reads.retain(|read| read.pattern != *pattern);
+                }
+                if is_saved {
+                    if let Some(mut read) = self.changes[0].value_read.take().filter(|_| has_values) {
+                        read.is_delayed = is_long_wait(self.changes[0].start_time, link.context.now);
+                        self.value_reads.push_back(*read);
+                    }
                     return self.finish_change(link, DeviceEvent::Subscribed(token, Ok(first_sequence)));
                 }
                 self.changes[0].is_new_filter = is_new_filter;

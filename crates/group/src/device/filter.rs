@@ -18,7 +18,7 @@ pub struct Filter {
     pub first_sequence: Sequence,
     /// Present if the filter stays only until the device has acknowledged what it is owed. Needs protocol version 6.
     pub end: Option<FilterEnd>,
-    /// Present if retained values follow the messages below this sequence. They are owed for as long as one of those is.
+    /// Present if retained values follow the messages below this sequence. They are owed until the device has acknowledged all.
     /// A filter with an `end` has none. Needs protocol version 6.
     pub value_boundary: Option<Sequence>,
 }

@@ -1,6 +1,6 @@
 //! The groups in a session's record.
 
-use super::Filter;
+use super::{Filter, RESERVED_PREFIX};
 use crate::GroupName;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
@@ -32,6 +32,17 @@ impl GroupFilters {
     /// Returns whether any group has a filter.
     pub fn has_filters(&self) -> bool {
         self.0.iter().any(|(_, filters)| !filters.is_empty())
+    }
+
+    /// Returns false if the groups of applications have filters, and none of them selects subjects under `prefix`.
+    pub fn may_belong_to(&self, prefix: &str) -> bool {
+        let groups = self.0.iter().filter(|(name, _)| !name.as_str().starts_with(RESERVED_PREFIX));
+        let mut filters =
+            groups.flat_map(|(name, filters)| filters.iter().map(|filter| (name.as_str(), &filter.pattern))).peekable();
+        filters.peek().is_none()
+            || filters.any(|(name, pattern)| {
+                ["", "/"].iter().any(|separator| [name, separator, pattern].concat().starts_with(prefix))
+            })
     }
 
     /// Removes all filters, and keeps their groups.

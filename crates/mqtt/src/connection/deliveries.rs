@@ -81,6 +81,20 @@ impl Connection {
         self.send_deliveries(now);
     }
 
+    /// Drops the payload of the delivery `id`, unless its packet is in the output already.
+    pub(super) fn handle_deletion(&mut self, id: DeliveryId) {
+        let Window { acknowledged_id, deliveries, unsent, .. } = &mut self.window;
+        let index = id.checked_sub(*acknowledged_id + deliveries.len() as u64 + 1);
+        if let Some((_, Delivery::Message(message, _) | Delivery::Value(message, _))) =
+            index.and_then(|index| unsent.get_mut(index as usize))
+        {
+            let DeviceMessage { sequence, sender, is_retained, saved_at_ms, .. } = **message;
+            let (headers, payload) = Default::default();
+            *message =
+                DeviceMessage { sequence, sender, headers, is_retained, payload, saved_at_ms, is_deleted: true }.into();
+        }
+    }
+
     pub(super) fn handle_ack(&mut self, packet_id: NonZeroU16) {
         if packet_id == RESTORE_PACKET_ID && self.exchanges.is_restore_unreported() {
             self.exchanges.mark_restore_reported();
@@ -305,7 +319,7 @@ impl Connection {
         let is_namespace = options.clone().any(|options| options.has_flag(FilterOptions::IS_NAMESPACE));
         let topic =
             sanitize_topic(join_topic(&self.policy.topic_prefix, group, &message.headers.subject, is_namespace));
-        let is_local = message.headers.session.as_deref() == Some(self.session.as_str());
+        let is_local = message.sender == self.device;
         let options = options.filter(|options| {
             !(is_local && options.has_flag(FilterOptions::NO_LOCAL)
                 || topic.starts_with('$') && options.has_flag(FilterOptions::SKIPS_SYSTEM_TOPICS))

@@ -3,7 +3,7 @@
 use super::requests::{Command, Request};
 use super::{Connection, Phase};
 use crate::refusal::{Reason, Refusal};
-use crate::topic::{GAP_TOPIC, Target, check_filter, find_target, join_topic};
+use crate::topic::{GAP_TOPIC, Target, check_filter, find_parent_target, find_target, has_moved_since, join_topic};
 use listcast_edge::{Filter, MAX_SUBSCRIPTION_COUNT, Subscribe, get_device_id};
 use listcast_group::GroupName;
 use rmqtt_codec::v5::{self, QoS, RetainHandling, SubscriptionOptions};
@@ -22,9 +22,20 @@ impl FilterOptions {
     pub const IS_NAMESPACE: u64 = 1 << 4;
     /// The filter starts with a wildcard, which matches no topic that starts with `$`.
     pub const SKIPS_SYSTEM_TOPICS: u64 = 1 << 5;
+    /// See [`find_parent_target`].
+    const IS_PARENT: u64 = 1 << 6;
+    /// The topic version at the subscribe has the bits between the flags and the identifier.
+    const VERSION_SHIFT: u32 = 8;
+    const MAX_VERSION: u32 = u32::MAX >> Self::VERSION_SHIFT;
     const ID_SHIFT: u32 = 32;
 
-    fn new(filter: &str, target: &Target, options: SubscriptionOptions, id: Option<NonZeroU32>) -> Self {
+    fn new(
+        filter: &str,
+        target: &Target,
+        options: SubscriptionOptions,
+        id: Option<NonZeroU32>,
+        topic_version: u32,
+    ) -> Self {
         let flags = [
             (options.no_local, Self::NO_LOCAL),
             (options.retain_as_published, Self::RETAIN_AS_PUBLISHED),
@@ -33,7 +44,8 @@ impl FilterOptions {
         ];
         let flags = flags.into_iter().map(|(is_set, flag)| u64::from(is_set) * flag).sum::<u64>();
         let id = u64::from(id.map_or(0, NonZeroU32::get));
-        Self(id << Self::ID_SHIFT | flags | u64::from(options.qos.value()))
+        let version = u64::from(topic_version.min(Self::MAX_VERSION));
+        Self(id << Self::ID_SHIFT | version << Self::VERSION_SHIFT | flags | u64::from(options.qos.value()))
     }
 
     pub fn has_flag(self, flag: u64) -> bool {
@@ -42,6 +54,10 @@ impl FilterOptions {
 
     pub fn get_qos(self) -> QoS {
         QoS::try_from((self.0 & Self::QOS_MASK) as u8).unwrap_or(QoS::AtLeastOnce)
+    }
+
+    fn get_topic_version(self) -> u32 {
+        self.0 as u32 >> Self::VERSION_SHIFT
     }
 
     pub fn get_id(self) -> Option<NonZeroU32> {
@@ -82,6 +98,12 @@ impl Connection {
         find_target(&self.policy.tenancy, &self.policy.topic_prefix, filter)
     }
 
+    /// An earlier release would take the second filter for one that has moved.
+    fn find_parent_target(&self, filter: &str) -> Option<Target> {
+        let is_allowed = self.policy.is_version_6_active && check_filter(filter).is_ok();
+        is_allowed.then(|| find_parent_target(&self.policy.tenancy, &self.policy.topic_prefix, filter))?
+    }
+
     fn check_subscribe(&self, filter: &str) -> Result<(), Refusal> {
         if filter == GAP_TOPIC {
             Ok(())
@@ -116,10 +138,15 @@ impl Connection {
 
     /// Returns why the session must end, if a change of the namespaces has moved one of `filters` to another group.
     pub(super) fn find_moved_filter(&self, filters: &[(GroupName, Filter)]) -> Option<String> {
-        let filters = filters.iter().filter(|(_, filter)| filter.end.is_none());
-        let mut filters = filters.map(|(group, filter)| self.describe_filter(group, filter));
-        let (text, _) = filters.find(|(text, target)| self.find_filter_target(text).as_ref() != Ok(target))?;
-        Some(format!("the filter {text:?} now belongs to another group"))
+        filters.iter().filter(|(_, filter)| filter.end.is_none()).find_map(|(group, filter)| {
+            let ((text, target), options) = (self.describe_filter(group, filter), FilterOptions(filter.options));
+            // A parent's filter moves only with its namespace's.
+            let is_moved = !options.has_flag(FilterOptions::IS_PARENT)
+                && !is_gap_group(group)
+                && (self.find_filter_target(&text).as_ref() != Ok(&target)
+                    || has_moved_since(&self.policy.tenancy, options.get_topic_version(), &target));
+            is_moved.then(|| format!("a change of the namespaces has moved the filter {text:?} to another group"))
+        })
     }
 
     pub(super) fn handle_filters(&mut self, now: Instant, token: u64, filters: &[(GroupName, Filter)]) {
@@ -143,14 +170,21 @@ impl Connection {
         self.check_filter_count(count)?;
         (0..count).try_for_each(|_| self.user.count_request(now, self.grant.max_rate))?;
         for (index, (filter, options)) in packet.topic_filters.into_iter().enumerate() {
-            let command = self.check_subscribe(&filter).and_then(|()| self.find_filter_target(&filter)).map(|target| {
+            let topic_version = self.policy.tenancy.get_topic_version();
+            let create_command = |target: Target, flags: u64| {
                 Command::Subscribe(Subscribe {
-                    options: FilterOptions::new(&filter, &target, options, packet.id).0,
+                    options: FilterOptions::new(&filter, &target, options, packet.id, topic_version).0 | flags,
                     needs_values: options.retain_handling != RetainHandling::NoAtSubscribe,
                     repeats_values: options.retain_handling == RetainHandling::AtSubscribe,
                     ..Subscribe::new(target.group, target.subject)
                 })
-            });
+            };
+            let target = self.check_subscribe(&filter).and_then(|()| self.find_filter_target(&filter));
+            if let Some(parent) = self.find_parent_target(&filter).filter(|_| target.is_ok()) {
+                self.requests
+                    .push_request(Request::ParentSubscribe, Ok(create_command(parent, FilterOptions::IS_PARENT)));
+            }
+            let command = target.map(|target| create_command(target, 0));
             let packet_id = (index + 1 == count).then_some(packet.packet_id);
             let request = Request::Subscribe { packet_id, qos: options.qos, is_gap_topic: filter == GAP_TOPIC };
             self.requests.push_request(request, command);
@@ -166,6 +200,9 @@ impl Connection {
         for (index, filter) in packet.topic_filters.into_iter().enumerate() {
             let packet_id = (index + 1 == count).then_some(packet.packet_id);
             let request = Request::Unsubscribe { packet_id, is_gap_topic: filter == GAP_TOPIC };
+            if let Some(Target { group, subject, .. }) = self.find_parent_target(&filter) {
+                self.requests.push_request(Request::Internal, Ok(Command::Unsubscribe(group, subject)));
+            }
             match self.find_filter_target(&filter) {
                 Ok(Target { group, subject, .. }) => {
                     self.requests.push_request(request, Ok(Command::Unsubscribe(group, subject)));

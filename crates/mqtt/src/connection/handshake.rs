@@ -4,10 +4,10 @@ use super::Policy;
 use crate::message::create_publication;
 use crate::refusal::{Reason, Refusal};
 use crate::token::{Authenticator, Grant};
-use crate::topic::{check_topic, find_target};
+use crate::topic::check_topic;
 use crate::user::build_session_name;
 use bytestring::ByteString;
-use listcast_edge::{ConnectOptions, MAX_WINDOW, Will};
+use listcast_edge::{Account, ConnectOptions, MAX_WINDOW, Will};
 use rmqtt_codec::types::Publish;
 use rmqtt_codec::v5::{ConnectAck, LastWill, Packet, PublishProperties};
 use std::time::Duration;
@@ -56,6 +56,7 @@ impl Handshake {
             connect.client_id.is_empty().then(|| ByteString::from(hex::encode(rand::random::<[u8; 11]>())));
         let options = ConnectOptions {
             session: build_session_name(&grant.user, assigned_client_id.as_ref().unwrap_or(&connect.client_id))?,
+            account: Some(Account { prefix: policy.topic_prefix.clone(), user: grant.user.to_string() }),
             is_clean: connect.clean_start,
             expiry: convert_expiry(connect.session_expiry_interval_secs),
             will: connect.last_will.map(|will| convert_will(will, &grant, policy)).transpose()?,
@@ -99,9 +100,8 @@ fn convert_will(will: LastWill, grant: &Grant, policy: &Policy) -> Result<Will, 
         response_topic: will.response_topic,
         ..PublishProperties::default()
     });
-    let target = find_target(&policy.tenancy, &policy.topic_prefix, &topic)?;
     let publish = Publish { dup: false, retain, qos, topic, packet_id: None, payload, properties };
     let delay = Duration::from_secs(will.will_delay_interval_sec.unwrap_or(0).into());
     let token = Some(grant.create_user_token());
-    Ok(Will { publication: create_publication(target, publish)?, delay, token })
+    Ok(Will { publication: create_publication(policy, publish)?, delay, token })
 }

@@ -20,6 +20,7 @@ pub use handshake::Handshake;
 use listcast_directory::{Directory, Tenancy};
 use listcast_edge::{DeviceCommand, DeviceEvent, MAX_PENDING_COMMANDS};
 use listcast_group::GroupName;
+use listcast_node::PeerId;
 use requests::{RECEIVE_MAXIMUM, RequestQueue};
 use rmqtt_codec::v5::{Disconnect, DisconnectReasonCode, Packet};
 use session::{Claim, Confirmation};
@@ -135,6 +136,8 @@ pub struct Connection {
     grant: Grant,
     user: Arc<User>,
     session: GroupName,
+    /// The session's ID as a sender, once the device has it.
+    device: PeerId,
     exchanges: Exchanges<BytesMut>,
     /// The idempotency key of the next publication at QoS 2.
     next_key: u64,
@@ -205,6 +208,7 @@ impl Connection {
             grant,
             user,
             session: options.session,
+            device: PeerId::default(),
             exchanges: Exchanges::new(options.expiry != Some(Duration::ZERO)),
             next_key: first_key,
             held_bytes: 0,
@@ -427,7 +431,8 @@ impl Connection {
         }
         self.unanswered_command_count -= usize::from(event.is_answer());
         match event {
-            DeviceEvent::Connected { subscriptions, state, is_restored } => {
+            DeviceEvent::Connected { device, subscriptions, state, is_restored } => {
+                self.device = device;
                 self.load_session(subscriptions, &state, is_restored);
                 self.accept_client(now);
             }
@@ -436,6 +441,8 @@ impl Connection {
                 self.handle_delivery(now, id, group, delivery);
             }
             DeviceEvent::Delivery(..) => {}
+            DeviceEvent::Deleted(id) if matches!(self.phase, Phase::Open) => self.handle_deletion(id),
+            DeviceEvent::Deleted(_) => {}
             DeviceEvent::Published(token, result) => self.handle_published(now, token, result),
             DeviceEvent::Subscribed(token, result) => self.handle_subscribed(now, token, result),
             DeviceEvent::Unsubscribed(token, sequence) => self.handle_answer(now, token, Ok(sequence.is_some())),
@@ -449,7 +456,8 @@ impl Connection {
     pub fn update_policy(&mut self, now: Instant, policy: Arc<Policy>) {
         let old_policy = std::mem::replace(&mut self.policy, policy);
         self.grant.check_kick(&self.policy.tenancy).unwrap_or_else(|refusal| self.close(now, Some(refusal)));
-        if old_policy.tenancy.namespaces() != self.policy.tenancy.namespaces() {
+        let (old, new) = (&old_policy.tenancy, &self.policy.tenancy);
+        if (old.get_topic_version(), old.namespaces()) != (new.get_topic_version(), new.namespaces()) {
             self.requests.push_listing();
         }
     }

@@ -4,7 +4,7 @@ use super::Connection;
 use crate::exchanges::MAX_PUBLICATION_COUNT;
 use crate::message::create_publication;
 use crate::refusal::{Reason, Refusal};
-use crate::topic::{check_topic, find_target};
+use crate::topic::check_topic;
 use listcast_edge::{DeviceCommand, Publication, Subscribe, is_transient};
 use listcast_group::{ErrorCode, GroupName, OperationError, Sequence};
 use rmqtt_codec::types::Publish;
@@ -46,6 +46,8 @@ pub(super) enum Request {
         qos: QoS,
         is_gap_topic: bool,
     },
+    /// The first part of the next request, whose filter also matches the parent of its namespace.
+    ParentSubscribe,
     Unsubscribe {
         packet_id: Option<NonZeroU16>,
         is_gap_topic: bool,
@@ -76,6 +78,8 @@ pub(super) struct RequestQueue {
     /// The codes of the filters of the packet that is being answered, and the message of the first refusal among them.
     codes: Vec<u8>,
     message: Option<String>,
+    /// The refusal of the last [`Request::ParentSubscribe`].
+    parent_refusal: Option<Box<Refusal>>,
 }
 
 impl RequestQueue {
@@ -247,8 +251,7 @@ impl Connection {
         let request = Request::Publish { packet_id, qos, payload_bytes: publish.payload.len(), version, may_differ };
         let publication = check_topic(&publish.topic)
             .and_then(|()| self.grant.check_publish(&publish.topic))
-            .and_then(|()| find_target(&self.policy.tenancy, &self.policy.topic_prefix, &publish.topic))
-            .and_then(|target| create_publication(target, publish));
+            .and_then(|()| create_publication(&self.policy, publish));
         // No packet can carry the refusal, so no later publication may start.
         let is_refusal_fatal = packet_id.is_none() || !self.codec.is_version_5();
         match publication {
@@ -311,7 +314,12 @@ impl Connection {
         while let Some((request, result)) = self.requests.pop_answered() {
             let answer = match request {
                 Request::Publish { packet_id, qos, .. } => self.answer_publication(now, packet_id, qos, result),
+                Request::ParentSubscribe => {
+                    self.requests.parent_refusal = result.err().map(Box::new);
+                    None
+                }
                 Request::Subscribe { packet_id, qos, is_gap_topic } => {
+                    let result = self.requests.parent_refusal.take().map_or(result, |refusal| Err(*refusal));
                     self.is_gap_subscribed |= is_gap_topic && result.is_ok();
                     let fields = self.requests.collect_code(packet_id, result.map(|_| qos.value()));
                     fields.map(|(packet_id, status, message)| {

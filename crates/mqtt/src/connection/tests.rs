@@ -78,7 +78,12 @@ impl Driver {
                 Filter { pattern: pattern.into(), options: 1, first_sequence: 1, end: None, value_boundary: None },
             )
         }));
-        driver.push_event(DeviceEvent::Connected { subscriptions, state, is_restored });
+        driver.push_event(DeviceEvent::Connected {
+            device: get_device_id(&driver.connection.session),
+            subscriptions,
+            state,
+            is_restored,
+        });
         driver
     }
 

@@ -7,7 +7,7 @@ use crate::state::devices::{DeviceEntry, DeviceKey, Session};
 use crate::state::group::get_tick_millis;
 use listcast_directory::Tenancy;
 use listcast_group::Sequence;
-use listcast_group::device::YIELD_PERIOD;
+use listcast_group::device::{EVICTION_DELAY, YIELD_PERIOD};
 use listcast_group::edge::ToEdge;
 use listcast_group::protocol::ToMember;
 use listcast_wire::{Endpoint, Lane, Time, Timers};
@@ -15,8 +15,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// An edge keeps its sessions for this long after it is marked down, so that its devices can resume before their wills.
-const EVICTION_DELAY: Duration = Duration::from_secs(10);
 /// A fence lasts as long as the record of a departed caller: twice the longest timeout of a call.
 const FENCE_LIFETIME_MILLIS: u64 = 2 * 3600 * 1000;
 const SCAN_INTERVAL: Duration = Duration::from_millis(FENCE_LIFETIME_MILLIS / 8);
@@ -25,8 +23,8 @@ const ADOPTION_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval between the steps of a scan, and between those of this many reviews.
 const STEP_INTERVAL: Duration = Duration::from_millis(10);
 const STEP_REVIEW_COUNT: usize = 256;
-/// The shortest interval at which a delayed will advances the shard's clock.
-const MIN_WILL_TICK_MILLIS: u64 = 1000;
+/// The shortest interval at which a delayed will or an expiry advances the shard's clock.
+const MIN_SESSION_TICK_MILLIS: u64 = 1000;
 
 #[derive(Default)]
 pub(super) struct SessionReviews {
@@ -137,6 +135,14 @@ impl Server<'_> {
         }
     }
 
+    /// Must precede each entry that takes a session from its owner. One that was never established cancels no will.
+    pub(super) fn restore_displaced_will(&mut self, key: DeviceKey) {
+        if self.state.devices.find_session(key).is_some_and(Session::has_displaced_will) {
+            self.append_device_entry(DeviceEntry::Withdraw(key));
+            self.cancel_kicked_will(key);
+        }
+    }
+
     fn review_owner(&mut self, key: DeviceKey, edge: Endpoint) {
         let (now, reviews) = (self.context.now, &mut self.service.sessions);
         let down_time = reviews.edges.entry(edge).or_insert((!self.context.directory.is_live(edge)).then_some(now));
@@ -145,6 +151,7 @@ impl Server<'_> {
             Some(time) if now < time => reviews.timers.set(key, time),
             Some(_) => {
                 self.mark_restored_session(key);
+                self.restore_displaced_will(key);
                 self.append_device_entry(DeviceEntry::Evict(key));
                 let name = self.state.devices.find_session(key).map(|session| session.name.clone());
                 name.iter().for_each(|name| self.raise_status_floor(name));
@@ -181,13 +188,16 @@ impl Server<'_> {
                 Some(age) => YIELD_PERIOD - age,
                 None => return self.append_device_entry(DeviceEntry::Forget(key)),
             }
-        } else if let Some((_, will)) = &session.will {
-            // The next primary knows only the time up to the last tick.
-            let due_millis = session.expiry_millis.min(will.delay_millis);
-            self.refresh_clock();
-            Duration::from_millis((due_millis - age_millis).min(get_tick_millis(due_millis).max(MIN_WILL_TICK_MILLIS)))
         } else {
-            Duration::from_millis(session.expiry_millis - age_millis)
+            let delay_millis = session.will.as_ref().map_or(u64::MAX, |(_, will)| will.delay_millis);
+            let due_millis = session.expiry_millis.min(delay_millis);
+            // The next primary knows only the time up to the last tick.
+            let mut step_millis = get_tick_millis(due_millis).max(MIN_SESSION_TICK_MILLIS);
+            match step_millis < get_tick_millis(self.get_cluster_retention_millis()) {
+                true => self.refresh_clock(),
+                false => step_millis = u64::MAX,
+            }
+            Duration::from_millis((due_millis - age_millis).min(step_millis))
         };
         self.service.sessions.timers.set(key, self.context.now + delay);
     }

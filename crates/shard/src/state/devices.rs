@@ -4,7 +4,7 @@ use super::Header;
 use super::entry::ClockMillis;
 use bytes::Bytes;
 use listcast_directory::ShardId;
-use listcast_group::device::{DeviceAck, Epoch, Filter, Owner, SessionState, SessionTerms, StoredWill};
+use listcast_group::device::{DeviceAck, Epoch, Filter, Owner, SessionScope, SessionState, SessionTerms, StoredWill};
 use listcast_group::{GroupName, Sequence};
 use listcast_wire::{PeerId, Threshold, ThresholdKind, as_positional};
 use minicbor::{Decode, Encode};
@@ -63,6 +63,8 @@ pub(crate) enum DeviceEntry {
     Rejoin(GroupName, PeerId),
     /// Keeps the present values that the device is owed in a compact group. Needs protocol version 6.
     EndFilter(GroupName, PeerId),
+    /// Sets [`Session::account`]. Needs protocol version 6.
+    SetAccount(DeviceKey, u64),
 }
 
 /// What the end of a session's last connection has made due.
@@ -88,12 +90,15 @@ pub(crate) struct Session {
     pub will: Option<(Epoch, StoredWill)>,
     #[cbor(n(5), with = "as_positional")]
     pub state: SessionState,
-    /// Present while the owner's claim has cancelled a delayed will. Needs protocol version 6.
+    /// Present while the owner's claim has displaced a delayed will. Needs protocol version 6.
     #[n(6)]
     displaced_will: Option<Box<DisplacedWill>>,
     /// The epoch of the last connection, which an adoption or an eviction does not change. Needs protocol version 6.
     #[n(7)]
     pub connection_epoch: Option<Epoch>,
+    /// See [`SessionScope::account`]. A session of an earlier release has none. Needs protocol version 6.
+    #[n(8)]
+    pub account: Option<u64>,
 }
 
 /// The fields of a session that decide its will, from before a claim.
@@ -105,6 +110,9 @@ struct DisplacedWill {
     disconnect_clock: ClockMillis,
     #[n(2)]
     expiry_millis: u64,
+    /// Whether the owner may have become established, so that only its own withdrawal restores the will.
+    #[n(3)]
+    is_cancelled: bool,
 }
 
 #[derive(Clone, Default, Encode, Decode)]
@@ -121,8 +129,26 @@ pub(crate) struct DeviceRecord {
 
 impl Session {
     pub(super) fn new(name: GroupName) -> Self {
-        let (owner, disconnect_clock, will, state, displaced_will, connection_epoch) = Default::default();
-        Self { name, owner, disconnect_clock, expiry_millis: 0, will, state, displaced_will, connection_epoch }
+        let (owner, disconnect_clock, will, state, displaced_will, connection_epoch, account) = Default::default();
+        Self { name, owner, disconnect_clock, expiry_millis: 0, will, state, displaced_will, connection_epoch, account }
+    }
+
+    pub fn has_displaced_will(&self) -> bool {
+        self.displaced_will.as_ref().is_some_and(|displaced| !displaced.is_cancelled)
+    }
+
+    /// Returns what an attach gets.
+    pub fn create_owner_state(&self) -> SessionState {
+        SessionState { has_displaced_will: self.has_displaced_will(), ..self.state.clone() }
+    }
+
+    pub(super) fn clear_earlier_wills(&mut self) {
+        self.state.due_will = None;
+        self.displaced_will.iter_mut().for_each(|displaced| displaced.is_cancelled = true);
+    }
+
+    fn belongs_to(&self, scope: &SessionScope) -> bool {
+        self.account.map_or_else(|| self.state.groups.may_belong_to(&scope.prefix), |account| account == scope.account)
     }
 
     /// Returns what is due `age_millis` after the end of the last connection.
@@ -154,7 +180,7 @@ impl Session {
             self.connection_epoch = header.has_version_6_rules().then_some(epoch);
             self.displaced_will = self.will.take().filter(|_| header.has_version_6_rules()).map(|will| {
                 let disconnect_clock = self.disconnect_clock.unwrap_or(header.clock);
-                DisplacedWill { will, disconnect_clock, expiry_millis: self.expiry_millis }.into()
+                DisplacedWill { will, disconnect_clock, expiry_millis: self.expiry_millis, is_cancelled: false }.into()
             });
             (self.disconnect_clock, self.expiry_millis, self.will) =
                 (None, expiry_millis, will.map(|will| (epoch, will)));
@@ -169,7 +195,7 @@ impl Session {
     pub(super) fn withdraw_claim(&mut self, clock: ClockMillis) {
         self.will.take_if(|_| self.owner.is_some());
         if let Some(displaced) = self.displaced_will.take() {
-            let DisplacedWill { will, disconnect_clock, expiry_millis } = *displaced;
+            let DisplacedWill { will, disconnect_clock, expiry_millis, .. } = *displaced;
             (self.will, self.disconnect_clock, self.expiry_millis) =
                 (Some(will), Some(disconnect_clock), expiry_millis);
         }
@@ -182,6 +208,14 @@ pub(crate) struct DeviceTable {
     records: BTreeMap<DeviceKey, DeviceRecord>,
     /// The records that were changed or removed since they were last stored.
     pub(super) dirty_keys: BTreeSet<DeviceKey>,
+    /// The number of the sessions of each account.
+    session_counts: BTreeMap<u64, u32>,
+}
+
+impl DeviceRecord {
+    fn find_account(&self) -> Option<u64> {
+        self.session.as_ref()?.account
+    }
 }
 
 impl DeviceTable {
@@ -209,6 +243,37 @@ impl DeviceTable {
         self.records.get(&key)?.session.as_deref()
     }
 
+    /// Returns the device whose session, under the name with `hash`, belongs to `scope`. It is `None` if both are free.
+    pub fn select_device(&self, hash: u64, scope: &SessionScope) -> Option<PeerId> {
+        match [scope.scoped_device, scope.unscoped_device].map(|device| self.find_session((hash, device))) {
+            [None, None] => None,
+            [None, Some(session)] if session.belongs_to(scope) => Some(scope.unscoped_device),
+            _ => Some(scope.scoped_device),
+        }
+    }
+
+    pub fn get_session_count(&self, account: u64) -> u32 {
+        self.session_counts.get(&account).copied().unwrap_or(0)
+    }
+
+    /// Must accompany each change of a record's account from `old` to `new`.
+    fn recount_session(&mut self, old: Option<u64>, new: Option<u64>) {
+        new.into_iter().for_each(|account| *self.session_counts.entry(account).or_default() += 1);
+        if let Some(account) = old {
+            match self.get_session_count(account) {
+                ..=1 => self.session_counts.remove(&account),
+                count => self.session_counts.insert(account, count - 1),
+            };
+        }
+    }
+
+    pub(super) fn set_account(&mut self, key: DeviceKey, account: u64) {
+        if let Some(old) = self.find_session(key).map(|session| session.account) {
+            self.update_session(key, |session| session.account = Some(account));
+            self.recount_session(old, Some(account));
+        }
+    }
+
     pub(super) fn raise_fence(&mut self, key: DeviceKey, epoch: Epoch, clock: ClockMillis) -> &mut DeviceRecord {
         let record = self.records.entry(key).or_default();
         if epoch > record.epoch {
@@ -226,14 +291,19 @@ impl DeviceTable {
     }
 
     pub(super) fn remove_record(&mut self, key: DeviceKey) {
-        self.dirty_keys.extend(self.records.remove(&key).map(|_| key));
+        if let Some(record) = self.records.remove(&key) {
+            self.dirty_keys.insert(key);
+            self.recount_session(record.find_account(), None);
+        }
     }
 
     pub(super) fn restore_record(&mut self, key: DeviceKey, record: Option<DeviceRecord>) {
-        match record {
+        let account = record.as_ref().and_then(DeviceRecord::find_account);
+        let old = match record {
             Some(record) => self.records.insert(key, record),
             None => self.records.remove(&key),
         };
+        self.recount_session(old.and_then(|old| old.find_account()), account);
     }
 
     /// Returns the keys of one step of a scan that starts with `cursor` 0, and the cursor of the next step.
@@ -253,6 +323,12 @@ impl DeviceTable {
     /// Removes and returns the records of the upper half `high`.
     pub(super) fn split_off(&mut self, high: ShardId) -> Self {
         let first_key = (*high.get_hash_range().start(), PeerId::default());
-        Self { records: self.records.split_off(&first_key), dirty_keys: self.dirty_keys.split_off(&first_key) }
+        let mut table = Self { dirty_keys: self.dirty_keys.split_off(&first_key), ..Self::default() };
+        let records = self.records.split_off(&first_key);
+        for account in records.values().map(DeviceRecord::find_account) {
+            self.recount_session(account, None);
+            table.recount_session(None, account);
+        }
+        Self { records, ..table }
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use listcast_edge::{ConnectOptions, DeviceCommand, DeviceEvent, Publication, Subscribe, Will, get_device_id};
+use listcast_edge::{Account, ConnectOptions, DeviceCommand, DeviceEvent, Publication, Subscribe, Will, get_device_id};
 use listcast_group::{ErrorCode, GroupName, MAX_PAGE_MEMBERS, Operation, Outcome, Response};
 use listcast_wire::Time;
 use rand::RngExt;
@@ -107,6 +107,7 @@ impl Simulation {
         let short_duration = |random: &mut crate::Random| Duration::from_millis(1500) * random.random_range(0..3);
         let options = ConnectOptions {
             session: get_session_name(device),
+            account: (device % 2 == 1).then(|| Account { prefix: String::new(), user: "user".into() }),
             is_clean: device == CLEAN_DEVICE && random.random(),
             expiry: Some(if device == EXPIRING_DEVICE {
                 short_duration(random)

@@ -948,3 +948,70 @@ fn backlog_of_an_ended_filter_outlives_its_automatic_group() -> TestResult {
     expect_deliveries(&mut simulation, second, SECOND, "before after")?;
     simulation.check_convergence()
 }
+
+#[test]
+fn connection_whose_edge_dies_during_its_claim_cancels_no_delayed_will() -> TestResult {
+    for has_further_claim in [false, true] {
+        let mut simulation = start_with_group(|_| {})?;
+        let observer = connect_subscriber(&mut simulation, SENDER, create_options("observer"))?;
+        let options = |subject| ConnectOptions { will: create_will(subject, SECOND * 5), ..create_options("phone") };
+        let (lost, _) = connect(&mut simulation, EDGES[0], options("lost"))?;
+        disconnect(&mut simulation, lost, false)?;
+        // The claim is on its way when its edge dies.
+        simulation.apply_fault(Fault::SetDelay(EDGES[1], MILLISECOND * 100))?;
+        simulation.connect_device(EDGES[1], options("unconnected")).unwrap();
+        simulation.advance_time(MILLISECOND * 150)?;
+        simulation.apply_fault(Fault::Kill(EDGES[1]))?;
+        if has_further_claim {
+            simulation.advance_time(SECOND * 6)?;
+            connect(&mut simulation, EDGES[0], create_options("phone"))?;
+        }
+        expect_deliveries(&mut simulation, observer, SECOND * 30, "lost")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn failover_does_not_postpone_the_expiry_of_a_session() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let options = || ConnectOptions { expiry: Some(SECOND * 30), ..create_options("phone") };
+    let (connection, _) = connect(&mut simulation, EDGES[0], options())?;
+    simulation.send_device_command(connection, DeviceCommand::SaveState(1, "state".into()));
+    wait_for_event(&mut simulation, connection, |event| matches!(event, DeviceEvent::StateSaved(_)).then_some(()))?;
+    disconnect(&mut simulation, connection, true)?;
+    simulation.advance_time(SECOND * 27)?;
+    simulation.apply_fault(Fault::Kill(simulation.find_primary_of_name(&parse_name("phone")).unwrap()))?;
+    simulation.advance_time(SECOND * 12)?;
+    let (connection, _) = connect(&mut simulation, EDGES[0], options())?;
+    let event = simulation.get_history().devices.iter_events(connection).next();
+    assert!(matches!(event, Some(DeviceEvent::Connected { state, .. }) if state.is_empty()), "{event:?}");
+    Ok(())
+}
+
+#[test]
+fn message_between_the_last_unsubscribe_and_the_leave_keeps_the_receipts() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let connection = connect_subscriber(&mut simulation, EDGES[0], create_options("phone"))?;
+    send_from_peer(&mut simulation, 1)?;
+    simulation.advance_time(SECOND)?;
+    simulation.apply_fault(Fault::SetDelay(EDGES[0], MILLISECOND * 200))?;
+    simulation.send_device_command(connection, DeviceCommand::Unsubscribe(0, get_group(), "#".into()));
+    wait_for_event(&mut simulation, connection, |event| matches!(event, DeviceEvent::Unsubscribed(..)).then_some(()))?;
+    send_from_peer(&mut simulation, 1)?;
+    simulation.advance_time(SECOND * 3)?;
+    let request = Operation::GetReceipts { sequence: 1, after: None, limit: 1, wait: Duration::ZERO };
+    let receipts = call_group(&mut simulation, get_group(), request)?;
+    assert!(matches!(receipts, Ok(Response::Receipts(_))), "{receipts:?}");
+    Ok(())
+}
+
+#[test]
+fn paused_edge_does_not_report_its_eviction_as_a_takeover() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let connection = connect_subscriber(&mut simulation, EDGES[0], create_options("phone"))?;
+    simulation.apply_fault(Fault::Pause(EDGES[0]))?;
+    simulation.advance_time(SECOND * 20)?;
+    simulation.heal_faults()?;
+    assert_eq!(wait_for_closing(&mut simulation, connection)?, Err(ErrorCode::Unavailable));
+    Ok(())
+}

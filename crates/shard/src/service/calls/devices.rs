@@ -11,11 +11,11 @@ use crate::state::group::Recipient;
 use crate::state::{ShardState, rows};
 use listcast_group::RefusalReason::{
     DeviceRevoked, GroupNotFound, NotMember, OutsideLimits, PredecessorKey, SequenceConflict, Superseded,
-    TooManyMembers,
+    TooManyMembers, TooManySessions,
 };
 use listcast_group::device::{
-    DeviceAck, DeviceAction, DeviceCall, MAX_STORED_FILTER_COUNT, Owner, SessionTerms, YIELD_PERIOD, YieldTerms,
-    is_transient,
+    DeliveredMessage, DeviceAck, DeviceAction, DeviceCall, MAX_ACCOUNT_SESSION_COUNT, MAX_STORED_FILTER_COUNT,
+    OTHER_DEVICE, Owner, SessionScope, SessionTerms, YIELD_PERIOD, YieldTerms, is_transient,
 };
 use listcast_group::edge::ToEdge;
 use listcast_group::protocol::Call;
@@ -50,6 +50,7 @@ pub(super) fn list_device_locators(state: &ShardState, name: &GroupName, operati
                     | DeviceAction::Suspend
                     | DeviceAction::EndFilter
                     | DeviceAction::Leave
+                    | DeviceAction::LeaveAcknowledged
             ) =>
         {
             state.find_archived(name, call.device).into_iter().collect()
@@ -79,10 +80,15 @@ impl Server<'_> {
     pub(super) fn decide_device_call(&mut self, call: &Call, device_call: &DeviceCall, row: StoredRow) -> Decision {
         let (name, &DeviceCall { device, epoch, ref action }) = (&call.group, device_call);
         let key = (name.get_hash(), device);
+        if let DeviceAction::ConditionalClaim { scope: Some(scope), .. } = action
+            && self.select_device(name, scope) != device
+        {
+            return Ok((OTHER_DEVICE, None));
+        }
         self.check_revocation(device_call)?;
         let number = match *action {
             DeviceAction::Claim(owner, ref terms) => self.claim_session(name, device, owner, Some(terms))?,
-            DeviceAction::ConditionalClaim { owner, ref terms, waits_for_release, yield_terms } => {
+            DeviceAction::ConditionalClaim { owner, ref terms, waits_for_release, yield_terms, ref scope } => {
                 let session = self.state.devices.find_session(key);
                 let is_owner = session.is_some_and(|next| next.owner == Some(owner));
                 let connection_epoch = session.and_then(|next| next.connection_epoch).unwrap_or(0);
@@ -95,7 +101,10 @@ impl Server<'_> {
                     self.send_to_edge(other.edge, ToEdge::RequestRelease { connection: other.connection });
                     0
                 } else {
-                    self.claim_session(name, device, owner, Some(terms))?
+                    scope.iter().try_for_each(|scope| self.require_session_room(key, scope))?;
+                    let epoch = self.claim_session(name, device, owner, Some(terms))?;
+                    scope.iter().for_each(|scope| self.assign_account(key, scope.account));
+                    epoch
                 }
             }
             DeviceAction::Adopt(owner) => {
@@ -162,9 +171,21 @@ impl Server<'_> {
                 }
                 self.get_last_sequence(name, &row) + 1
             }
-            DeviceAction::Leave => {
+            DeviceAction::FindDeleted(ref messages) => {
+                let Some(group) = self.state.groups.get(name) else { return Ok((0, None)) };
+                let is_deleted = |&DeliveredMessage { sequence, is_value }| match is_value {
+                    true => group.may_be_deleted(sequence),
+                    false => group.find_deleted(sequence).is_some(),
+                };
+                messages.iter().position(is_deleted).map_or(0, |index| index as u64 + 1)
+            }
+            DeviceAction::Leave | DeviceAction::LeaveAcknowledged => {
                 self.pass_fence(key, epoch)?;
                 self.service.restores.forget_absent_clock(name, device);
+                if let (DeviceAction::LeaveAcknowledged, Some(group)) = (action, self.state.groups.get(name)) {
+                    let ack = DeviceAck { device, epoch, sequence: group.last_sequence };
+                    self.append_device_entry(DeviceEntry::Acks(name.clone(), vec![ack]));
+                }
                 self.append_device_entry(DeviceEntry::Leave(name.clone(), device));
                 self.review_after_device_change(name);
                 0
@@ -173,6 +194,9 @@ impl Server<'_> {
                 self.pass_fence(key, epoch)?;
                 let decided_links = &self.service.calls.decided_links;
                 require(link.previous.is_none_or(|id| decided_links.contains(&(device, epoch, id))), SequenceConflict)?;
+                let tenancy = self.context.directory.tenancy();
+                let mut changes = tenancy.iter_topic_changes(link.topic_version.unwrap_or(u32::MAX));
+                require(!changes.any(|change| change.overlaps(name.as_str())), SequenceConflict)?;
                 // The send would delete a group that has just been created for its first value.
                 let is_unused = self.state.find_live_group(name).is_some_and(|group| group.is_unused());
                 require(send.key.is_some() || !is_unused, GroupNotFound)?;
@@ -194,12 +218,35 @@ impl Server<'_> {
         let is_in_turn = link.previous.is_none_or(|id| links.remove(&(device, epoch, id)));
         let is_repeated = |refusal: Refusal| match refusal.reason {
             GroupNotFound => send.creates_group,
+            SequenceConflict => true,
             _ => link.ends_at_refusal || is_transient(&refusal.into_error(&call.group)),
         };
         if links.len() >= MAX_LINK_COUNT {
             links.clear();
         }
         links.extend(link.id.filter(|_| is_in_turn && !verdict.is_err_and(is_repeated)).map(|id| (device, epoch, id)));
+    }
+
+    /// Returns the device of the session `name` of `scope`. A revocation outlasts the session.
+    fn select_device(&self, name: &GroupName, scope: &SessionScope) -> PeerId {
+        let mut devices = [scope.scoped_device, scope.unscoped_device].into_iter();
+        (self.state.devices.select_device(name.get_hash(), scope))
+            .or_else(|| devices.find(|device| self.context.directory.is_revoked(device)))
+            .unwrap_or_else(|| scope.get_default_device())
+    }
+
+    fn require_session_room(&self, key: DeviceKey, scope: &SessionScope) -> Result<(), Refusal> {
+        let is_full = self.state.devices.get_session_count(scope.account) >= MAX_ACCOUNT_SESSION_COUNT;
+        match scope.is_limited && is_full && self.state.devices.find_session(key).is_none() {
+            true => Err(Refusal { reason: TooManySessions, value: MAX_ACCOUNT_SESSION_COUNT.into() }),
+            false => Ok(()),
+        }
+    }
+
+    fn assign_account(&mut self, key: DeviceKey, account: u64) {
+        if self.state.devices.find_session(key).is_some_and(|session| session.account != Some(account)) {
+            self.append_device_entry(DeviceEntry::SetAccount(key, account));
+        }
     }
 
     /// A revoked device can only leave its groups, and end its session.
@@ -255,9 +302,12 @@ impl Server<'_> {
         terms: Option<&SessionTerms>,
     ) -> Result<u64, Refusal> {
         let key = (name.get_hash(), device);
+        // A failover has kept the entry of the claim, but not that of its call.
+        if self.state.devices.find_session(key).is_some_and(|session| session.owner == Some(owner)) {
+            return Ok(self.state.devices.get_epoch(key));
+        }
+        self.restore_displaced_will(key);
         let lapse = match self.state.devices.find_session(key) {
-            // A failover has kept the entry of the claim, but not that of its call.
-            Some(session) if session.owner == Some(owner) => return Ok(self.state.devices.get_epoch(key)),
             Some(session) => {
                 let age_millis = session.disconnect_clock.map_or(0, |clock| self.get_age_millis(clock));
                 session.get_lapse(age_millis, terms.is_some_and(|terms| terms.is_clean))

@@ -193,7 +193,7 @@ impl Server<'_> {
         let max_count = (MAX_READ_BYTES / self.context.directory.settings().max_payload_bytes.max(1) as usize).max(1);
         let (kind, (sequences, has_more)) = match call.operation {
             Operation::ReadState { ref after, limit } => {
-                require(group.is_compact || group.has_retained_values(), NotCompact)?;
+                require(group.has_state(), NotCompact)?;
                 let values = group.get_compaction().into_iter().flat_map(|next| next.iter_values(after.as_deref()));
                 (
                     PageKind::State { last_sequence: group.last_sequence },

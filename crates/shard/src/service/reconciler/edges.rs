@@ -4,6 +4,7 @@
 use super::{FRAME_COST_BYTES, GROUP_COST_BYTES};
 use crate::outbox::ShardOutput;
 use crate::service::Server;
+use crate::state::devices::Session;
 use listcast_group::delivery::{Broadcast, MessageBatch};
 use listcast_group::edge::{Attach, Attachment, EdgeUpdate, FromEdge, Head, RouteTableId, ToEdge};
 use listcast_group::protocol::{Message, ToMember};
@@ -190,7 +191,7 @@ impl Server<'_> {
         let last_id =
             self.service.reconciler.routes.names.entry(name.clone()).or_insert(empty).edges.entry(edge).or_default();
         *last_id = id.max(*last_id);
-        let session = self.state.devices.find_session(key).filter(|_| needs_session).map(|next| next.state.clone());
+        let session = self.state.devices.find_session(key).filter(|_| needs_session).map(Session::create_owner_state);
         Some(Attachment {
             id,
             table_id,

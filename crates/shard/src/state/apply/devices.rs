@@ -34,7 +34,8 @@ impl ShardState {
             DeviceEntry::SetFilters(key, group, filters) => {
                 devices.update_session(key, |session| session.state.groups.set_filters(group, filters))
             }
-            DeviceEntry::ClearDueWill(key) => devices.update_session(key, |session| session.state.due_will = None),
+            DeviceEntry::ClearDueWill(key) => devices.update_session(key, Session::clear_earlier_wills),
+            DeviceEntry::SetAccount(key, account) => devices.set_account(key, account),
             DeviceEntry::SetState(key, state) => devices.update_session(key, |session| {
                 (session.state.front_end_state, session.state.is_restored) = (state, false)
             }),

@@ -19,8 +19,12 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
         (name.get_hash(), device),
         Owner { edge: Endpoint { index: PeerIndex(2), incarnation: 3 }, connection: index },
     );
-    let headers =
-        Headers { subject: "a/b".into(), session: Some(name.to_string()), properties: vec![("k".into(), "v".into())] };
+    let headers = Headers {
+        subject: "a/b".into(),
+        session: Some(name.to_string()),
+        properties: vec![("k".into(), "v".into())],
+        ..Headers::default()
+    };
     let send = DeviceSend {
         payload: headers.prepend_to(&[7; 2][..usize::from(variety % 3)]),
         key: (variety & 4 == 0).then(|| headers.subject.clone()),
@@ -83,6 +87,7 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
         25 => DeviceEntry::Suspend(group, device),
         26 => DeviceEntry::Rejoin(group, device),
         27 => DeviceEntry::EndFilter(group, device),
+        28 => DeviceEntry::SetAccount(key, variety.into()),
         _ => return None,
     })))
 }

@@ -146,6 +146,9 @@ struct Extras {
     /// What each device was owed when its last filter in a compact group ended. Those ranges retain replaced values too.
     #[cbor(n(25), with = "as_positional", default)]
     ended_filter_ranges: BTreeMap<PeerId, SequenceRange>,
+    /// Whether a device has sent a retained value, so that the values can be read also if none is left.
+    #[cbor(n(26), default)]
+    has_had_values: bool,
 }
 
 /// What a group adds to its shard's totals.

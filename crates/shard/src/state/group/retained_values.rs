@@ -14,6 +14,11 @@ impl Group {
         !self.is_compact && self.get_compaction().is_some_and(|compaction| compaction.has_keys())
     }
 
+    /// Returns whether a read of the values is answered.
+    pub fn has_state(&self) -> bool {
+        self.is_compact || self.has_retained_values() || self.get_extras().has_had_values
+    }
+
     /// Returns whether `sequence` is a current value that a span counts. Its row stays after it is sealed, because its
     /// segment does not outlast the span.
     pub fn is_spanned_value(&self, sequence: Sequence) -> bool {
@@ -28,6 +33,7 @@ impl Group {
     /// Unpins the value of `key`, and pins the message with the sequence and the size in `value`. Without that, the key is removed.
     pub(super) fn set_retained_value(&mut self, key: &str, value: Option<(Sequence, u32)>) {
         let extras = self.extras.get_or_insert_default();
+        extras.has_had_values = true;
         let compaction = extras.compaction.get_or_insert_default();
         let replaced = compaction.remove_key(key, |sequence| self.backlog.find_span(sequence).is_some());
         replaced.iter().for_each(|sequence| _ = extras.spanned_values.remove(sequence));

@@ -461,7 +461,7 @@ impl<'a> Session<'a> {
             Item::Command(
                 DeviceCommand::StartDeliveries | DeviceCommand::DiscardWill | DeviceCommand::YieldClaim { .. },
             )
-            | Item::Event(DeviceEvent::ReleaseRequested) => {}
+            | Item::Event(DeviceEvent::ReleaseRequested | DeviceEvent::Deleted(_)) => {}
             Item::Command(DeviceCommand::Revoke(..) | DeviceCommand::ListFilters(_)) => {
                 return Promise::CallsEnd.fail("the checker has no model of this command");
             }

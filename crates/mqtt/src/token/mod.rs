@@ -1,14 +1,19 @@
 //! Verifies the JWT that a client sends as its password.
 
+mod clock_leads;
+mod es512;
+
 use crate::refusal::{Reason, Refusal};
 use crate::topic::{covers_filter, is_valid_filter, is_valid_text};
-use jsonwebtoken::jwk::{Jwk, KeyOperations, PublicKeyUse};
+use aws_lc_rs::signature::ParsedPublicKey;
+use clock_leads::ClockLeads;
+use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk, KeyOperations, PublicKeyUse};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation, errors::ErrorKind};
 use listcast_directory::Tenancy;
 use listcast_edge::UserToken;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 const AUDIENCE: &str = "listcast";
 /// The clocks of an issuer and a node may differ by this much, for `nbf` and `iat`. `exp` is exact.
@@ -73,10 +78,19 @@ impl Grant {
 /// A key that verifies tokens.
 pub struct VerificationKey {
     id: Option<String>,
-    key: DecodingKey,
-    validation: Validation,
-    /// The most by which the `iat` of one of its tokens has been ahead of the node's clock.
-    clock_lead_ms: AtomicU64,
+    verifier: Verifier,
+    clock_leads: Mutex<ClockLeads>,
+}
+
+enum Verifier {
+    Library(DecodingKey, Box<Validation>),
+    Es512(ParsedPublicKey),
+}
+
+#[derive(Deserialize)]
+struct TokenHeader {
+    alg: String,
+    kid: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -92,8 +106,13 @@ fn is_signature_key(jwk: &Jwk) -> bool {
         })
 }
 
-impl VerificationKey {
+impl Verifier {
     fn convert_jwk(jwk: &Jwk) -> jsonwebtoken::errors::Result<Self> {
+        if let AlgorithmParameters::EllipticCurve(parameters) = &jwk.algorithm
+            && parameters.curve == EllipticCurve::P521
+        {
+            return es512::parse_key(parameters).map(Self::Es512);
+        }
         let key = DecodingKey::from_jwk(jwk)?;
         // The key selects the algorithms, so a token cannot have a public key taken for a shared secret.
         let mut validation = Validation::new_for_family(key.family());
@@ -103,13 +122,27 @@ impl VerificationKey {
         validation.set_audience(&[AUDIENCE]);
         validation.set_required_spec_claims(&["sub", "aud", "exp"]);
         (validation.validate_nbf, validation.leeway) = (true, CLOCK_TOLERANCE_SECONDS);
-        Ok(Self { id: jwk.common.key_id.clone(), key, validation, clock_lead_ms: AtomicU64::new(0) })
+        Ok(Self::Library(key, validation.into()))
+    }
+
+    /// Returns `None` unless the key is for `algorithm`.
+    fn verify_token(&self, algorithm: &str, token: &[u8], time_ms: u64) -> Option<jsonwebtoken::errors::Result<Grant>> {
+        match self {
+            Self::Library(key, validation) => (validation.algorithms.contains(&algorithm.parse().ok()?))
+                .then(|| jsonwebtoken::decode(token, key, validation).map(|data| data.claims)),
+            Self::Es512(key) => (algorithm == es512::ALGORITHM).then(|| es512::verify_token(key, token, time_ms)),
+        }
+    }
+}
+
+impl VerificationKey {
+    fn convert_jwk(jwk: &Jwk) -> jsonwebtoken::errors::Result<Self> {
+        Ok(Self { id: jwk.common.key_id.clone(), verifier: Verifier::convert_jwk(jwk)?, clock_leads: Mutex::default() })
     }
 
     /// Converts the `iat` of `grant` to the node's clock, which a kick uses. The result is at most `time_ms`.
     fn correct_issue_time(&self, mut grant: Grant, time_ms: u64) -> Grant {
-        let lead_ms = grant.get_issue_time_ms().saturating_sub(time_ms);
-        grant.issue_seconds -= self.clock_lead_ms.fetch_max(lead_ms, Ordering::Relaxed).max(lead_ms) as f64 / 1000.0;
+        grant.issue_seconds -= self.clock_leads.lock().record_token(grant.get_issue_time_ms(), time_ms) as f64 / 1000.0;
         grant
     }
 }
@@ -143,9 +176,9 @@ impl Authenticator {
     pub(crate) fn inherit_clock_leads(&self, previous: &Self) {
         let (Self::Keys(keys), Self::Keys(previous_keys)) = (self, previous) else { return };
         for key in keys {
-            let leads = previous_keys.iter().filter(|other| other.id == key.id);
-            let lead_ms = leads.map(|other| other.clock_lead_ms.load(Ordering::Relaxed)).max();
-            key.clock_lead_ms.store(lead_ms.unwrap_or(0), Ordering::Relaxed);
+            for other in previous_keys.iter().filter(|other| other.id == key.id) {
+                key.clock_leads.lock().merge_leads(&other.clock_leads.lock());
+            }
         }
     }
 
@@ -165,7 +198,7 @@ impl Authenticator {
         Reason::NotAuthorized.require(!keys.is_empty(), format_args!("the node has no key; see --mqtt-jwks"))?;
         let token = password.ok_or_else(|| Reason::NotAuthorized.with_message("the password must be a JWT"))?;
         let refuse = |cause: &str| Reason::BadPassword.with_message(format!("the token is refused: {cause}"));
-        let (grant, key) = verify_token(keys, token.trim_ascii()).map_err(|error| match error.kind() {
+        let (grant, key) = verify_token(keys, token.trim_ascii(), time_ms).map_err(|error| match error.kind() {
             ErrorKind::ExpiredSignature => refuse("it has expired"),
             ErrorKind::ImmatureSignature => refuse("its `nbf` is in the future"),
             ErrorKind::InvalidSignature => refuse("no key of this node has signed it"),
@@ -192,14 +225,12 @@ impl Authenticator {
 fn verify_token<'a>(
     keys: &'a [VerificationKey],
     token: &[u8],
+    time_ms: u64,
 ) -> jsonwebtoken::errors::Result<(Grant, &'a VerificationKey)> {
-    let header = jsonwebtoken::decode_header(token)?;
-    let candidates = keys.iter().filter(|key| {
-        key.validation.algorithms.contains(&header.alg)
-            && (key.id.is_none() || header.kid.is_none() || key.id == header.kid)
-    });
-    let mut results =
-        candidates.map(|key| jsonwebtoken::decode(token, &key.key, &key.validation).map(|data| (data.claims, key)));
+    let header: TokenHeader = es512::decode_part(token, 0)?;
+    let candidates = keys.iter().filter(|key| key.id.is_none() || header.kid.is_none() || key.id == header.kid);
+    let mut results = candidates
+        .filter_map(|key| Some(key.verifier.verify_token(&header.alg, token, time_ms)?.map(|grant| (grant, key))));
     let result =
         results.find(|result| !result.as_ref().is_err_and(|error| *error.kind() == ErrorKind::InvalidSignature));
     result.unwrap_or_else(|| Err(ErrorKind::InvalidSignature.into()))
