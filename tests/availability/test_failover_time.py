@@ -12,7 +12,6 @@ ADMIN_COUNT = 100_000
 MAX_FAILOVER_DURATION_S = 4
 
 
-@pytest.mark.known_issue(1125, is_intermittent=True)
 def test_failover_of_three_replicas_on_four_hosts_waits_for_no_snapshot(start_cluster):
     """The admins are 1.6 MB of state, whose transfer takes over 6 s at `LINK_RATE_KBIT`."""
     arguments = ["--shards=1", "--replicas=3", "--write-quorum=2"]

@@ -23,8 +23,8 @@ impl ClusterSettings {
     /// Returns [`Directory::get_replica_floor`] for `host_count` storage hosts.
     pub fn get_replica_floor(&self, host_count: usize) -> usize {
         let target = host_count.min(self.replica_count.into());
-        // With two replicas, a restart would block while one of them is absent.
-        let restart_floor = if host_count >= 4 { target.min(3) } else { 0 };
+        // With two replicas, a restart would block while one of them is absent. With a write quorum of two, it blocks anyway.
+        let restart_floor = if host_count >= 4 && self.write_quorum >= 3 { target.min(3) } else { 0 };
         (target / 2 + 1).max(restart_floor).max(self.get_min_replica_count())
     }
 

@@ -367,7 +367,7 @@ fn peer_that_has_often_refused_a_copy_is_tried_again_soon_after_another_fills() 
 
 #[test]
 fn peer_with_a_running_penalty_is_added_below_the_replica_floor() {
-    let settings = listcast_directory::ClusterSettings { replica_count: 3, write_quorum: 2, ..Default::default() };
+    let settings = listcast_directory::ClusterSettings { replica_count: 3, write_quorum: 3, ..Default::default() };
     let mut cluster = Cluster::new(6, 1, settings);
     cluster.add_nodes(4);
     cluster.wait_until_settled();

@@ -106,7 +106,7 @@ fn full_peers_that_were_cut_off_get_their_replicas_back() -> TestResult {
 #[test]
 fn full_peer_substitutes_for_a_crashed_one_below_the_replica_floor() -> TestResult {
     let mut simulation = start_without_receiver(|configuration| {
-        (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2)
+        (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 3)
     })?;
     fill_backlog(&mut simulation, 10)?;
     apply_faults(&mut simulation, STORAGE_PEERS.map(|peer| Fault::SetDiskCondition(peer, DiskCondition::AtQuota)))?;
@@ -121,10 +121,12 @@ fn full_peer_substitutes_for_a_crashed_one_below_the_replica_floor() -> TestResu
 
 #[test]
 fn substitute_without_room_for_the_backlog_leaves_space_for_sends() -> TestResult {
-    check_substitute_margin(|configuration| {
+    let configure = |configuration: &mut RunConfiguration| {
         shrink_thresholds(configuration);
         (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2)
-    })
+    };
+    // The two survivors meet the floor, so no copy starts.
+    check_substitute_margin(configure, 0..SMALL_QUOTA_BYTES)
 }
 
 #[test]
@@ -155,7 +157,7 @@ fn require_three_replicas(configuration: &mut RunConfiguration) {
 
 #[test]
 fn substitute_leaves_space_for_sends_also_if_every_commit_needs_it() -> TestResult {
-    check_substitute_margin(require_three_replicas)
+    check_substitute_margin(require_three_replicas, 3 * SMALL_QUOTA_BYTES + 1..u64::MAX)
 }
 
 /// Stores a backlog of 10 MiB, and returns the storage peers with and without it.
@@ -177,14 +179,14 @@ fn full_replica_moves_to_a_disk_that_it_fills_to_over_two_thirds() -> TestResult
     Ok(())
 }
 
-fn check_substitute_margin(configure: fn(&mut RunConfiguration)) -> TestResult {
+fn check_substitute_margin(configure: fn(&mut RunConfiguration), expected_bytes: std::ops::Range<u64>) -> TestResult {
     let mut simulation = start_without_receiver(configure)?;
     let (replicas, substitutes) = store_large_backlog(&mut simulation)?;
     apply_faults(&mut simulation, substitutes.iter().map(|peer| Fault::SetQuota(*peer, 4 * SMALL_QUOTA_BYTES)))?;
     simulation.apply_fault(Fault::Kill(replicas[1]))?;
     simulation.advance_time(SECOND * 30)?;
     let copied_bytes: u64 = substitutes.iter().map(|peer| simulation.get_segment_bytes(*peer)).sum();
-    assert!(copied_bytes > 3 * SMALL_QUOTA_BYTES, "{copied_bytes} bytes are copied to {substitutes:?}");
+    assert!(expected_bytes.contains(&copied_bytes), "{copied_bytes} bytes are copied to {substitutes:?}");
     assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().storage_full_peers, []);
     simulation.check_convergence()
 }
