@@ -6,6 +6,7 @@ use listcast_directory::control::OperatorCommand;
 use listcast_sim::check::Violation;
 use listcast_sim::history::PeerNumber;
 use listcast_sim::{DiskCondition, Fault, RunConfiguration, Simulation};
+use listcast_storage::FileFault;
 
 use crate::dropped_rows::assert_all_delivered;
 use crate::segments::*;
@@ -109,6 +110,32 @@ fn holder_is_drained_while_a_commit_takes_longer_than_the_check() -> TestResult 
     apply_faults(&mut simulation, replicas.into_iter().map(|peer| Fault::SetDiskCondition(peer, condition)))?;
     assert_eq!(simulation.evacuate_peers(&holders[..1], SECOND * 30)?, holders[..1]);
     Ok(())
+}
+
+/// A segment lists five copies at most, so the fourth repair unlists that of a holder that is down.
+#[test]
+fn repeated_release_spares_a_copy_that_has_become_the_last_one() -> TestResult {
+    let (mut simulation, _) = start_with_holders()?;
+    let (replicas, mut stopped_peers) = (list_replica_peers(&simulation), Vec::new());
+    let find_unlisted = |simulation: &Simulation, peers: &[PeerNumber]| {
+        peers.iter().copied().find(|peer| !list_first_holders(simulation).contains(peer))
+    };
+    while find_unlisted(&simulation, &stopped_peers).is_none() {
+        let holders = list_first_holders(&simulation);
+        let holder =
+            holders.into_iter().find(|peer| !stopped_peers.contains(peer) && !replicas.contains(peer)).unwrap();
+        stopped_peers.push(holder);
+        simulation.apply_fault(Fault::Kill(holder))?;
+        simulation.advance_time(SECOND * 20)?;
+    }
+    let last_holder = find_unlisted(&simulation, &stopped_peers).unwrap();
+    for holder in list_first_holders(&simulation) {
+        simulation.damage_segment(holder, FileFault::LostWrite);
+    }
+    simulation.advance_time(SECOND * 20)?;
+    simulation.apply_fault(Fault::Start(last_holder))?;
+    simulation.advance_time(SECOND * 20)?;
+    assert_all_delivered(&mut simulation, 1)
 }
 
 #[test]

@@ -44,8 +44,15 @@ impl Server<'_> {
         }
         releases.repeat_time = self.context.now + REPEAT_INTERVAL;
         releases.unconfirmed.retain(|peer, ids| !ids.is_empty() && directory.find_index(peer).is_some());
-        let repeated = releases.unconfirmed.iter().filter_map(|(peer, ids)| {
-            Some((directory.find_live_endpoint(peer)?, ids.iter().copied().take(MAX_REPEATED_COUNT).collect()))
+        // The other copies may have been lost since the first release. The holder's report then makes this one a spare.
+        let copy_target = self.get_copy_target();
+        let is_needless = |id: &CopyId| {
+            let listed = self.state.segments.find_segment(id.segment);
+            listed.is_none_or(|(_, segment)| self.count_lasting_copies(&self.list_copies(segment)) >= copy_target)
+        };
+        let repeated = self.service.segments.releases.unconfirmed.iter().filter_map(|(peer, ids)| {
+            let holder = directory.find_live_endpoint(peer)?;
+            Some((holder, ids.iter().copied().filter(is_needless).take(MAX_REPEATED_COUNT).collect()))
         });
         for (holder, ids) in Vec::from_iter(repeated) {
             self.hold_release(holder, ids, Duration::ZERO);
