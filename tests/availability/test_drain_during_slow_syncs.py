@@ -4,8 +4,6 @@ import subprocess
 import threading
 import time
 
-import pytest
-
 from harness import build_shim, poll_until, wait_until
 
 DRAIN_TIMEOUT_S = 50
@@ -30,7 +28,6 @@ def sum_metric(cluster, name):
     return sum(node.get_metric(name) for node in cluster.storage_nodes)
 
 
-@pytest.mark.known_issue(1210, is_intermittent=True)
 def test_drain_ends_while_syncs_are_slow(start_cluster, tmp_path):
     """Each sync of a replica takes 1.1 s. The controllers' disks are fast."""
     flag_path, sync_delay_us = tmp_path / "slow-syncs", 1_100_000

@@ -67,6 +67,8 @@ pub(super) struct Follower {
     /// The time from an append to its durable ack.
     pub latency: RoundTripEstimator,
     pub last_latency: Duration,
+    /// The same for the last ack, even if that was the first one.
+    ack_latency: Duration,
     pub is_stalled: bool,
     /// The end of its log, if that has lost entries.
     pub truncated_position: Option<LogPosition>,
@@ -122,6 +124,7 @@ impl Follower {
             timed_append: None,
             latency: RoundTripEstimator::new(context.get_round_trip(endpoint).smoothed_time()),
             last_latency: Duration::ZERO,
+            ack_latency: Duration::ZERO,
             is_stalled: false,
             truncated_position: None,
             continuity: None,
@@ -179,6 +182,11 @@ impl Follower {
     /// A sample comes only at the end of a slow sync, so the running one counts too.
     pub fn get_latency(&self, now: Time) -> Duration {
         self.last_latency.max(self.get_waiting_time(now))
+    }
+
+    /// Like [`Self::get_latency`], but also known from the first ack on.
+    pub fn get_ack_latency(&self, now: Time) -> Duration {
+        self.ack_latency.max(self.get_waiting_time(now))
     }
 
     /// Sends nothing until the next probe.
@@ -241,13 +249,14 @@ impl Follower {
         if received_index < self.received_index || durable_index < self.durable_index {
             return;
         }
-        // The first ack of a snapshot waits for a checkpoint.
-        if let Some((_, sent_time)) = self.timed_append.take_if(|(index, _)| *index <= durable_index)
-            && self.durable_index > 0
-        {
-            self.last_latency = now - sent_time;
-            self.latency.add_sample(self.last_latency);
-            self.suspension.has_new_sample = true;
+        if let Some((_, sent_time)) = self.timed_append.take_if(|(index, _)| *index <= durable_index) {
+            self.ack_latency = now - sent_time;
+            // The first ack of a snapshot waits for a checkpoint.
+            if self.durable_index > 0 {
+                self.last_latency = self.ack_latency;
+                self.latency.add_sample(self.last_latency);
+                self.suspension.has_new_sample = true;
+            }
         }
         // A replica whose disk hangs still receives, so receiving is no progress.
         if durable_index > self.durable_index {

@@ -1,7 +1,7 @@
 //! Finds the one replica, possibly the primary, whose appends take much longer than those of the others.
 
 use super::Primary;
-use super::follower::Follower;
+use super::follower::{Follower, STALL_TIMEOUT};
 use crate::environment::Environment;
 use listcast_directory::{Context, ShardReport};
 use listcast_wire::{Endpoint, Time};
@@ -52,6 +52,13 @@ impl Primary {
     /// Returns the duration of the latest local sync, or of the running one if that is longer.
     pub(super) fn get_local_latency(&self, now: Time) -> Duration {
         self.latency_check.sync_latency.max(self.local_waiting_since.map_or(Duration::ZERO, |since| now - since))
+    }
+
+    /// Returns when the running local sync counts as stalled. A handover helps only if a follower's disk is much faster.
+    pub(super) fn get_local_stall_deadline(&self, now: Time) -> Option<Time> {
+        let since = self.local_waiting_since?;
+        let latencies = self.followers.iter().filter(|next| next.is_measured()).map(|next| next.get_ack_latency(now));
+        Some(since + STALL_TIMEOUT.max(2 * latencies.min().unwrap_or_default() + SLOW_MARGIN))
     }
 
     fn compare_replicas(&mut self, environment: &mut Environment) {

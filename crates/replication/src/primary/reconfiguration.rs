@@ -1,6 +1,6 @@
 //! Moves the configuration toward the controllers' target without stalling commits, and hands the role over.
 
-use super::follower::{Follower, STALL_TIMEOUT};
+use super::follower::Follower;
 use super::{Primary, REPORT_INTERVAL, Resignation};
 use crate::StateMachine;
 use crate::copy::ShardCopy;
@@ -100,7 +100,7 @@ impl Primary {
         copy: &mut ShardCopy<M>,
     ) {
         let context = environment.context;
-        let stall_deadline = self.local_waiting_since.map(|since| since + STALL_TIMEOUT);
+        let stall_deadline = self.get_local_stall_deadline(context.now);
         if let Some(deadline) = stall_deadline.filter(|deadline| context.now < *deadline) {
             self.schedule_review(deadline);
         }

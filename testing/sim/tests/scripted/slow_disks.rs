@@ -159,3 +159,19 @@ fn no_replica_is_excluded_for_distance_or_while_every_disk_is_slow() -> TestResu
     }
     Ok(())
 }
+
+/// An entry that just misses a sync waits for two, which exceeds the timeout of a stalled disk.
+#[test]
+fn primary_stays_while_every_sync_takes_over_a_second() -> TestResult {
+    for sync_duration in [MILLISECOND * 1100, MILLISECOND * 1800] {
+        let (mut simulation, replicas) = start_hosts(5, 1)?;
+        let condition = DiskCondition::Delayed(sync_duration);
+        apply_faults(&mut simulation, replicas.iter().map(|&peer| Fault::SetDiskCondition(peer, condition)))?;
+        for _ in 0..100 {
+            start_sends(&mut simulation, 1);
+            simulation.advance_time(MILLISECOND * 300)?;
+            assert_eq!(simulation.find_primary(GROUP), Some(replicas[0]), "syncs of {sync_duration:?}");
+        }
+    }
+    Ok(())
+}
