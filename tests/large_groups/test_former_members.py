@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import Stream, generate_peer_id, poll_until, require
+from harness import Stream, build_shim, generate_peer_id, poll_until, require, set_disk_fault
 
 TIMEOUT = {"timeout_ms": 60_000}
 
@@ -36,10 +36,21 @@ def test_receipts_of_a_group_with_many_former_members_are_answered(start_cluster
     assert (status, len(answer.get("pending", []))) == (200, 1), answer
 
 
-@pytest.mark.known_issue(1116, is_intermittent=True)
 def test_home_site_is_created_beside_many_former_members(start_cluster):
     (node,) = start_cluster(1, init_arguments=["--shards=1", "--replicas=1"]).nodes
     archive_deleted_groups(node, [f"room-{index}" for index in range(32)], 60_000)
+    exit_code, output = node.try_command("namespace", "create", "games-", "--site", "default")
+    assert exit_code == 0, output
+
+
+def test_home_site_is_created_although_its_check_takes_over_8_s(start_cluster):
+    """The rows of the former members fill about 150 blocks, and each read takes 100 ms."""
+    (node,) = start_cluster(1, init_arguments=["--shards=1", "--replicas=1"], environment=build_shim()).nodes
+    archive_deleted_groups(node, ["room"], 60_000)
+    node.stop_process()
+    node.start()
+    require(poll_until(lambda: node.get_metric("storage_checkpoint_total"), 30), "no checkpoint has stored the rows")
+    set_disk_fault(node, "slow-read")
     exit_code, output = node.try_command("namespace", "create", "games-", "--site", "default")
     assert exit_code == 0, output
 

@@ -421,6 +421,17 @@ pub enum ShardReport {
         #[n(3)]
         floor: Option<crate::NameFloor>,
     },
+    /// The search for the prefix of [`crate::Tenancy::proposal`] has advanced, and has more rows to read. It needs protocol
+    /// version 6.
+    #[n(21)]
+    CheckingPrefix {
+        /// The shard.
+        #[cbor(n(0), with = "as_positional")]
+        shard: ShardId,
+        /// The sender's epoch.
+        #[n(1)]
+        epoch: Epoch,
+    },
 }
 
 /// A message from the controllers to a shard replica.

@@ -18,6 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub(crate) const DIRECTORY_LAG_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time for which a creation waits for the shards to reach their home site. They also move afterwards.
 const HOME_MOVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The shards read a row for each archived former member before they answer the proposal of a namespace with a site.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(60);
 const DIRECTORY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns the Unix time by which tokens expire.
@@ -136,7 +138,7 @@ impl Node {
         let has_ended = |directory: &Directory| {
             directory.tenancy().revision() >= id && directory.tenancy().proposal().is_none_or(|other| other.id != id)
         };
-        let directory = self.wait_for_directory(Instant::now() + DEFAULT_TIMEOUT, has_ended).await.ok().flatten();
+        let directory = self.wait_for_directory(Instant::now() + PROPOSAL_TIMEOUT, has_ended).await.ok().flatten();
         let tenancy = directory.as_ref().map(Directory::tenancy);
         let is_created =
             tenancy.and_then(|tenancy| tenancy.namespaces().get(&prefix)).is_some_and(|next| next.id == id);

@@ -9,6 +9,10 @@ use reqwest::Method;
 use serde::Serialize;
 use serde_json::Value;
 use std::str::FromStr;
+use std::time::Duration;
+
+/// The node waits up to a minute for the shards to confirm that no group has the prefix.
+const MIN_HOME_SITE_TIMEOUT: Duration = Duration::from_secs(75);
 
 #[derive(clap::Subcommand)]
 pub enum NamespaceCommand {
@@ -80,7 +84,13 @@ impl Target {
 
 pub async fn run_namespace(command: NamespaceCommand, output: Output) -> anyhow::Result<()> {
     let namespaces = match command {
-        NamespaceCommand::Create(body) => vec![body.settings.target.send_body(Method::PUT, &body).await?],
+        NamespaceCommand::Create(mut body) => {
+            if body.site.is_some() {
+                let connection = &mut body.settings.target.connection;
+                *connection = connection.with_answer_timeout(connection.timeout.max(MIN_HOME_SITE_TIMEOUT));
+            }
+            vec![body.settings.target.send_body(Method::PUT, &body).await?]
+        }
         NamespaceCommand::Update(body) => vec![body.target.send_body(Method::PATCH, &body).await?],
         NamespaceCommand::List(connection) => {
             connection.call_route::<NamespaceListBody>(Method::GET, "/v1/namespaces").await?.namespaces

@@ -8,7 +8,8 @@ use listcast_wire::Time;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// A proposal delays the creation of groups with its prefix, so it ends if a shard does not answer within this time.
+/// A proposal delays the creation of groups with its prefix, so it ends once the shards that have yet to answer have
+/// reported no progress for this long.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The shards' answers to the directory's proposal. They repeat them, so a new leader needs no stored state.
@@ -28,6 +29,10 @@ impl ShardTable {
             reports.shards.insert(shard);
             reports.floor = reports.floor.zip(floor).map(|(old, new)| old.merge(new));
         }
+    }
+
+    pub fn extend_proposal(&mut self, now: Time) {
+        self.proposal_reports.iter_mut().for_each(|reports| reports.deadline = now + PROPOSAL_TIMEOUT);
     }
 
     /// Ends the proposal if its outcome is known, and returns that. The draft must have no pending change of the tenancy.

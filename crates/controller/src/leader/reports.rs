@@ -46,6 +46,7 @@ impl ShardTable {
             | ShardReport::SlowPrimary { shard, epoch, .. }
             | ShardReport::Segments { shard, epoch, .. }
             | ShardReport::PrefixChecked { shard, epoch, .. }
+            | ShardReport::CheckingPrefix { shard, epoch }
             | ShardReport::BacklogMissing { shard, epoch }
             | ShardReport::Copying { shard, epoch }
             | ShardReport::NoProgress { shard, epoch }
@@ -93,6 +94,7 @@ impl ShardTable {
                 }
             }
             ShardReport::PrefixChecked { id, floor, .. } => self.record_prefix_check(shard, id, floor),
+            ShardReport::CheckingPrefix { .. } => self.extend_proposal(draft.now),
             ShardReport::NoProgress { .. } => self.record_no_progress(draft.now, shard, epoch),
             ShardReport::Stalled { replica, .. } if assignment.target.contains(&replica) => {
                 if has_copy(&assignment, replica.index) {

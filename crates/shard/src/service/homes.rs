@@ -52,6 +52,8 @@ pub(super) struct PrefixCheck {
     unread_rows: Vec<UnreadRows>,
     reads: FxHashMap<ReadId, UnreadRows>,
     pub deadline: Time,
+    /// The earliest time of the next report of progress.
+    progress_report_time: Time,
 }
 
 impl PrefixCheck {
@@ -90,6 +92,7 @@ impl Server<'_> {
                 unread_rows: self.list_former_member_rows(),
                 reads: FxHashMap::default(),
                 deadline: self.context.now,
+                progress_report_time: self.context.now + REPORT_INTERVAL,
             });
             let groups = self.state.groups.iter_range(0..END_PREFIX).map(|(name, _)| name);
             let names = groups.chain(self.state.devices.iter_session_names()).chain(self.iter_routed_names());
@@ -208,6 +211,12 @@ impl Server<'_> {
         }
         if check.reads.is_empty() && is_complete {
             check.deadline = self.context.now;
+        }
+        if is_complete && check.progress_report_time <= self.context.now && self.context.directory.is_version_6_active()
+        {
+            check.progress_report_time = self.context.now + REPORT_INTERVAL;
+            let (shard, epoch) = (self.state.shard, self.log.get_assignment().epoch);
+            self.environment.send_report(ShardReport::CheckingPrefix { shard, epoch });
         }
         None
     }
