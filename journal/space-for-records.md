@@ -30,7 +30,7 @@ The overdraft is a number of recipients in memory above that at which the disk w
 
 ## What is left
 
-- A deadlock that 0.5.0 has left does not always end with the upgrade. In the second row, one disk has no free byte and only live data, and the replicas' logs differ by many MiB, so no write quorum can store anything. It needs more space. Three further upgrades of stopped clusters (measured): after deletions, the shard served at once, although its checkpoints still waited. After purges it stayed unavailable twice, once with 9 to 11 MiB free against a checkpoint of 10 MiB, and once with two disks at 0. By reading, the new primary needs a copy or a completed checkpoint on a write quorum, and both need a second copy of the records. Storing them in parts, each of which replaces its predecessor, would remove that need.
+- A deadlock that 0.5.0 has left does not always end with the upgrade. In the second row, one disk has no free byte and only live data, and the replicas' logs differ by many MiB, so no write quorum can store anything. It needs more space. Three further upgrades of stopped clusters (measured): after deletions, the shard served at once, although its checkpoints still waited. After purges it stayed unavailable twice, once with 9 to 11 MiB free against a checkpoint of 10 MiB, and once with two disks at 0. By reading, the new primary needs a copy or a completed checkpoint on a write quorum, and both need a second copy of the records. [A later change](bugs/bug-1111-restored-members-fill-reserve.md#clusters-that-050-has-already-stopped) lets such a shard commit through its log alone.
 - Listing a group's archived recipients scans the shard's whole archive. A burst of 1,800 purges beside 1.8 million of them still stalls the shard for seconds.
 - A purge that must spare a deleted group's messages, and one before the activation of version 6, cannot be deferred for members. Without room it is refused.
 - The overdraft starts again with each new primary.

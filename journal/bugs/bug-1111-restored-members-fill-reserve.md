@@ -11,3 +11,23 @@
 **Cost.** The deferred purge needs protocol version 6. On a full disk, a group with archived members cannot be listed, and one with more than fit into the overdraft cannot be deleted. Beyond the overdraft, a returning peer waits for space.
 
 **Test.** The last three tests in crates/shard/tests/host/full_disks.rs. A shard that 0.5.0 has stopped does not always recover with the upgrade alone, which tests/upgrades/test_stopped_by_full_disks.py shows.
+
+## Clusters that 0.5.0 has already stopped
+
+Six sets of disks of 40 MiB were saved after 0.5.0 had run the purges, and each build was started on copies of them (measured, one run each).
+
+| Build | The shard serves purges | It also takes sends |
+|---|--:|--:|
+| Before | 2 of 6, counting one that `status` showed as available | 1 |
+| With the changes below | 4 | 1 |
+| Also cutting the unused end of the other log file when the log cannot grow | 4 | 1 |
+
+**Cause.** Every disk had 4 to 8 MiB free, and a checkpoint of 6 to 9 MiB waited. The logs differed, the restart kept only 256 KiB of them in memory, and a snapshot became durable only with a checkpoint. So no epoch was activated, and no purge could be logged.
+
+**Fix.** The [logged snapshot](bug-302-full-backups.md#clusters-that-11f5469-has-already-deadlocked) now serves every replica that starts on a full disk, until its first checkpoint ends. A scarce disk keeps as much of the replayed log as a running replica, so a follower that is only behind needs no snapshot. On a full disk, the replayed log no longer counts toward congestion: on disks of real size, the log reaches that limit of 192 MiB before it has taken the reserve (by reading, and in a unit test).
+
+**Still open.** In two sets, a member of the configuration had no free byte, and lacked about 1 MiB of entries. Cutting the other log file gave it 112 and 208 KiB, which did not suffice, so that was removed again. Such a disk can store nothing unless it drops its state or rows, which leaves one copy of confirmed data. Its records have also grown beyond what the disk can hold twice. In three other sets, the restored members take the space that the purge frees, until they are archived again after a retention period.
+
+**Cost.** A snapshot to a replica that has just started on a full disk encodes the state three times, and its differences are written twice.
+
+**Tests.** `log_that_an_earlier_run_has_filled_congests_no_full_storage` in crates/storage/tests/segments/scheduler.rs, and the logged snapshot's test in crates/replication/src/snapshot/tests.rs.

@@ -6,12 +6,12 @@
 
 **Cause.** Nothing deleted the storage that was set aside. A primary ignored the reports of a peer without storage. A replica supplies dead rows until it has erased them, and a snapshot lists only the last 256 deletions.
 
-**Fix.** The old storage is deleted once the node has a replica, and all its replicas are complete. No code reads those files, and their segments were already deleted when space was short. The [removal check](../removal-check.md) made a former holder an ordinary one.
+**Fix.** A node with such files asks the controllers for the status, and deletes them once every shard is available and has a complete copy. A first fix looked only at the node's own replicas, so one without any kept the files. No code reads those files, and their segments were already deleted when space was short. The [removal check](../removal-check.md) made a former holder an ordinary one.
 
 A replica of a shard with at least 256 deletions requests the erasure of the range of each batch of copied rows that may have a deleted message.
 
 **Rejected.** One erasure of the whole shard at the snapshot: the rows arrive later, and repeating it until the holes are filled takes quadratic time. Erasing by key: half of the supplied rows can be dead. Deleting the old storage at the start: until a replica has caught up, nothing shows that another copy exists.
 
-**Cost.** Such a replica writes the copied rows a second time. A node that never gets a replica again keeps `shards.damaged`, because it cannot tell a shard that has moved from one that has lost all copies.
+**Cost.** Such a replica writes the copied rows a second time. The files stay while any shard is unavailable.
 
-**Test.** `test_deleted_payload_leaves_a_storage_that_was_set_aside` in tests/retention/test_deleted_messages.py, and `new_replica_erases_a_dead_row_whose_deletion_its_snapshot_does_not_list` in testing/sim/tests/scripted/erasure.rs, with a mutant. `test_deleted_payload_leaves_a_storage_that_was_set_aside_on_a_node_without_replicas` shows the rest, and is expected to fail. Its fix needs the controllers to tell the node that no shard waits for a log.
+**Test.** `test_deleted_payload_leaves_a_storage_that_was_set_aside` in tests/retention/test_deleted_messages.py, and `new_replica_erases_a_dead_row_whose_deletion_its_snapshot_does_not_list` in testing/sim/tests/scripted/erasure.rs, with a mutant. `test_deleted_payload_leaves_a_storage_that_was_set_aside_on_a_node_without_replicas` covers a node without replicas.

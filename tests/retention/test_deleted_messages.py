@@ -173,7 +173,6 @@ def test_deleted_payload_leaves_a_storage_that_was_set_aside(start_cluster):
     check_erasure_after_lost_manifests(start_cluster(3, 1, init_arguments=["--shards=1"]), is_replaced=False)
 
 
-@pytest.mark.known_issue(1309)
 def test_deleted_payload_leaves_a_storage_that_was_set_aside_on_a_node_without_replicas(start_cluster):
     cluster = start_cluster(4, 1, init_arguments=["--shards=1", "--replicas=3", "--write-quorum=2"])
     check_erasure_after_lost_manifests(cluster, is_replaced=True)

@@ -1,5 +1,6 @@
 //! The application's handle to a running node.
 
+use crate::damaged_storage::remove_damaged_storage;
 use crate::inbox::{Command, Inbox, Reply, StopMode};
 use crate::rotation::{SecretFingerprints, Secrets};
 use crate::supervisor::{Supervisor, run_blocking};
@@ -87,6 +88,8 @@ impl Node {
             evacuation: OnceCell::new(),
             is_shutting_down: watch::Sender::new(false),
         };
+        let (data_directory, inbox) = (handle.data_directory.clone(), handle.inbox.clone());
+        tokio::spawn(remove_damaged_storage(data_directory, inbox, handle.lifecycle.clone()));
         let task = Box::pin(supervisor.run(instance));
         if has_own_thread {
             let (thread, runtime) =

@@ -38,6 +38,7 @@ mod blocking;
 mod commands;
 mod core_thread;
 mod counters;
+mod damaged_storage;
 mod data_directory;
 mod device;
 mod directory_file;

@@ -47,8 +47,7 @@ pub(crate) struct ShardCopy<M> {
     pub complete_checkpoint_count: Option<u64>,
     /// Since when a hole among its uncommitted rows has kept a primary from passing them on.
     pub blocked_tail_since: Option<Time>,
-    /// Whether this run started from an earlier release's checkpoint of the copy, and the write-ahead log has every change
-    /// since.
+    /// Whether this run started from an earlier run's checkpoint of the copy, and the write-ahead log has every change since.
     pub has_legacy_checkpoint: bool,
     durability: Durability,
 }
@@ -197,8 +196,8 @@ impl<M: StateMachine> ShardCopy<M> {
         self.durability = Durability { durable_index: 0, unsynced_batches, checkpoint_count: 0 };
     }
 
-    /// Returns whether an earlier release may have left no room for a checkpoint. See
-    /// `journal/bugs/bug-302-full-backups.md`.
+    /// Returns whether an earlier run may have left no room for a checkpoint. See `journal/bugs/bug-302-full-backups.md`
+    /// and `journal/bugs/bug-1111-restored-members-fill-reserve.md`.
     pub fn may_lack_reserve(&self, environment: &Environment) -> bool {
         self.has_legacy_checkpoint
             && environment.get_completed_checkpoint_count() == 0

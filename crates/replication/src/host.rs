@@ -1,6 +1,5 @@
 //! The replicas of one peer: routes their inputs, and drives their timers, syncs and checkpoints.
 
-use crate::copy::ShardCopy;
 use crate::environment::{Environment, HostState};
 use crate::evacuation::{Evacuation, EvacuationProgress};
 use crate::export::{ExportRefusal, ShardExportResponse};
@@ -16,11 +15,6 @@ use listcast_storage::{ReadId, ReadResult, Storage, StorageError};
 use listcast_wire::{Endpoint, Lane, Time, Timers};
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
-
-/// The committed log that a host keeps in memory for lagging followers, and the limits of one replica's share.
-const HOST_TAIL_BYTES: u64 = 48 << 20;
-const MIN_TAIL_BYTES: u64 = 2 << 20;
-const MAX_TAIL_BYTES: u64 = 16 << 20;
 
 /// The replicas of one peer, which share one [`Storage`]. Call [`ReplicaHost::flush`] after each batch of inputs, at
 /// [`ReplicaHost::poll_timeout`] and on storage progress. Drain [`ReplicaHost::poll_event`] after every call that takes
@@ -42,8 +36,6 @@ pub struct ReplicaHost<M> {
     is_handed_over: bool,
     /// Whether the log had records of a copy that no checkpoint has, and their erasure has yet to be requested.
     has_unerased_log: bool,
-    /// Whether it has had a copy, and no incomplete one, since it was opened.
-    has_caught_up: bool,
 }
 
 impl<M: StateMachine> ReplicaHost<M> {
@@ -53,7 +45,6 @@ impl<M: StateMachine> ReplicaHost<M> {
         let mut host = Self {
             table,
             has_unerased_log,
-            has_caught_up: false,
             state: HostState::default(),
             filler: HoleFiller::default(),
             row_server: RowServer::default(),
@@ -74,8 +65,7 @@ impl<M: StateMachine> ReplicaHost<M> {
 
     /// Must follow every input that may add, split or remove a copy, or change its holders.
     fn handle_layout_change(&mut self) {
-        let copy_count = self.table.iter_copies().take((HOST_TAIL_BYTES / MIN_TAIL_BYTES) as usize).count();
-        self.state.max_tail_bytes = MAX_TAIL_BYTES.min(HOST_TAIL_BYTES / copy_count.max(1) as u64);
+        self.state.max_tail_bytes = self.table.compute_max_tail_bytes();
         self.filler.is_due = true;
     }
 
@@ -290,13 +280,6 @@ impl<M: StateMachine> ReplicaHost<M> {
             (storage.get_durable_count(), host.scheduler.get_completed_count(*storage), storage.is_congested());
         if std::mem::replace(&mut self.disk_progress, progress) != progress {
             self.touched.append(&mut self.waiting);
-        }
-        let is_complete = |copy: &ShardCopy<M>| {
-            !copy.is_damaged && copy.complete_checkpoint_count.is_some_and(|count| count <= progress.1)
-        };
-        if !self.has_caught_up && table.iter_copies().next().is_some() && table.iter_copies().all(is_complete) {
-            self.has_caught_up = true;
-            storage.remove_damaged_files();
         }
         if host.disk_watch.poll_change(context.now, *storage, progress.1, table.replicas.len()) {
             self.touched.extend(table.replicas.keys());

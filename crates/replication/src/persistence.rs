@@ -15,7 +15,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// The committed log of each shard that a restart keeps for followers.
+/// The committed log of each shard that a restart keeps for followers, unless the disk is scarce.
 const REPLAYED_TAIL_BYTES: u64 = 256 << 10;
 
 /// The commit index of a record of the write-ahead log whose batch has a snapshot instead of entries.
@@ -218,6 +218,9 @@ pub(crate) fn load_replicas<M: StateMachine>(
     for copy in load_copies(storage)? {
         table.insert_replica(Replica::new(copy.shard, Some(copy)));
     }
+    // A snapshot takes more space on the follower's disk than the entries that it replaces.
+    let is_scarce = storage.get_space().is_scarce();
+    let tail_bytes = if is_scarce { table.compute_max_tail_bytes() } else { REPLAYED_TAIL_BYTES };
     // The shards with a record after the last lost one, which shows that none of theirs was lost.
     let mut continued_shards: Option<BTreeSet<ShardId>> = None;
     storage.replay_log(&mut |storage, item| {
@@ -237,7 +240,7 @@ pub(crate) fn load_replicas<M: StateMachine>(
             } else {
                 copy.apply_batch(storage, batch);
                 copy.advance_commit(commit_index);
-                copy.trim_log(0, REPLAYED_TAIL_BYTES);
+                copy.trim_log(0, tail_bytes);
             }
             continued_shards.iter_mut().for_each(|shards| _ = shards.insert(shard));
         }
@@ -288,7 +291,7 @@ fn load_copies<M: StateMachine>(storage: &mut dyn Storage) -> Result<Vec<ShardCo
         let is_state_lost = !is_restored || lost_ranges.iter().any(|lost| lost.overlaps(&keys));
         copy.is_damaged = header.damage != Damage::None || is_state_lost;
         copy.is_truncated = header.damage == Damage::LogOnly && !is_state_lost;
-        copy.has_legacy_checkpoint = copy.log.history.get_legacy_index() == copy.get_last_index();
+        copy.has_legacy_checkpoint = true;
         copy.advance_commit(header.commit_index);
         (copy.staged_index, copy.imported_index) = (header.staged_index, header.imported_index);
         copy

@@ -6,6 +6,11 @@ use crate::replica::Replica;
 use listcast_directory::ShardId;
 use std::collections::BTreeMap;
 
+/// The committed log that a host keeps in memory for lagging followers, and the limits of one replica's share.
+const HOST_TAIL_BYTES: u64 = 48 << 20;
+const MIN_TAIL_BYTES: u64 = 2 << 20;
+const MAX_TAIL_BYTES: u64 = 16 << 20;
+
 /// A replica's key: the first hash of its shard. The first child of a split keeps it.
 pub(crate) type ReplicaKey = u64;
 
@@ -35,6 +40,12 @@ impl<M: StateMachine> ReplicaTable<M> {
 
     pub fn iter_copies(&self) -> impl Iterator<Item = &ShardCopy<M>> {
         self.replicas.values().filter_map(|replica| replica.copy.as_ref())
+    }
+
+    /// Returns the size of the committed log that each copy may keep in memory.
+    pub fn compute_max_tail_bytes(&self) -> u64 {
+        let copy_count = self.iter_copies().take((HOST_TAIL_BYTES / MIN_TAIL_BYTES) as usize).count();
+        MAX_TAIL_BYTES.min(HOST_TAIL_BYTES / copy_count.max(1) as u64)
     }
 
     pub fn iter_copies_mut(&mut self) -> impl Iterator<Item = &mut ShardCopy<M>> {

@@ -227,9 +227,6 @@ pub trait Storage: Send {
     /// storage requests that of all its dead rows, because it does not store the keys.
     fn set_erasure_pending(&mut self, is_pending: bool);
 
-    /// Deletes the files that were set aside because both manifests were damaged, within seconds. No erasure reaches them.
-    fn remove_damaged_files(&mut self);
-
     /// Stages a hole: rows of `region` may exist that this storage lacks.
     fn add_hole(&mut self, region: Region);
 
@@ -270,7 +267,8 @@ pub trait Storage: Send {
     fn is_checkpoint_running(&self) -> bool;
 
     /// Returns whether checkpoints lag so far that the caller must accept no more data. That bounds the memory, now
-    /// and in a replay. A full storage may lag twice as far, because its checkpoint waits for the entries that free space.
+    /// and in a replay. A full storage may lag twice as far, not counting the replayed log, because its checkpoint waits for
+    /// the entries that free space.
     fn is_congested(&self) -> bool;
 
     /// Returns whether a write is being repeated after an error other than a lack of space. The storage is then full.

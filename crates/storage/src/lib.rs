@@ -26,7 +26,9 @@ mod store;
 
 pub use engine::EngineStatistics;
 #[cfg(feature = "file")]
-pub use file::{FileStorage, FileStorageOptions, OpenError, StorageMonitor, import_version_1, is_panic_caught};
+pub use file::{
+    FileStorage, FileStorageOptions, OpenError, StorageMonitor, get_damaged_paths, import_version_1, is_panic_caught,
+};
 pub use image::{DiskImage, FileFault};
 pub use import::{Conversion, ImportTarget, RowVisitor, Version1Storage, copy_unchanged};
 pub use integrity::{Unsealed, get_sealed_bytes, seal, unseal};

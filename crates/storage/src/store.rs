@@ -46,8 +46,6 @@ pub trait Backend: Send {
     fn start_sync(&mut self, is_checkpoint: bool);
     /// Makes the next checkpoints empty the files that they recycle.
     fn erase_log(&mut self) {}
-    /// See [`Storage::remove_damaged_files`].
-    fn remove_damaged_files(&mut self) {}
     fn send_command(&mut self, command: Command);
     fn poll_event(&mut self) -> Option<Event>;
     fn get_progress(&self) -> Progress;
@@ -75,6 +73,7 @@ pub struct Store<B> {
     unstaged_bytes: u64,
     state_growth_bytes: u64,
     appended_bytes: u64,
+    replayed_bytes: u64,
     turnover_bytes_per_second: u64,
     external_bytes: u64,
     started_checkpoint_count: u64,
@@ -101,6 +100,7 @@ impl<B: Backend> Store<B> {
             unstaged_bytes: 0,
             state_growth_bytes: 0,
             appended_bytes: 0,
+            replayed_bytes: 0,
             turnover_bytes_per_second: 0,
             external_bytes: 0,
             started_checkpoint_count: 0,
@@ -201,6 +201,7 @@ impl<B: Backend> Storage for Store<B> {
         loop {
             let records = self.backend.read_log()?;
             if records.is_empty() {
+                self.replayed_bytes = self.staged.log_bytes;
                 return Ok(());
             }
             for record in records {
@@ -272,10 +273,6 @@ impl<B: Backend> Storage for Store<B> {
 
     fn set_erasure_pending(&mut self, is_pending: bool) {
         self.send_in_order(Command::SetErasurePending(is_pending));
-    }
-
-    fn remove_damaged_files(&mut self) {
-        self.backend.remove_damaged_files();
     }
 
     fn add_hole(&mut self, region: Region) {
@@ -368,8 +365,12 @@ impl<B: Backend> Storage for Store<B> {
         let size_shift = progress.size_shift / 2;
         let max_log_bytes = MAX_LOG_BYTES + LOG_TURNOVER_SECONDS * self.turnover_bytes_per_second;
         let max_row_bytes = MAX_ROW_BYTES + ROW_TURNOVER_SECONDS * self.turnover_bytes_per_second;
-        let factor = ((log_bytes << size_shift) / max_log_bytes).max((row_bytes << size_shift) / max_row_bytes);
-        factor > 1 || (factor == 1 && self.get_health() == StorageHealth::Healthy)
+        let get_factor =
+            |log_bytes: u64| ((log_bytes << size_shift) / max_log_bytes).max((row_bytes << size_shift) / max_row_bytes);
+        // An earlier run may have filled the log, and only further entries can free the space for its checkpoint.
+        let replayed_bytes = if progress.checkpoint_count == 0 { self.replayed_bytes } else { 0 };
+        get_factor(log_bytes) > 0
+            && (get_factor(log_bytes - replayed_bytes) > 1 || self.get_health() == StorageHealth::Healthy)
     }
 
     fn start_compaction(&mut self) {

@@ -2,7 +2,6 @@
 
 use super::capacity::{admit_checkpoint, measure_damaged_segments, remove_damaged_segments, resize_reserve_file};
 use super::directory::FileDirectory;
-use super::open::get_damaged_paths;
 use super::shared::{RETRY_INTERVAL, Shared};
 use crate::MaintenanceRequest;
 use crate::directory::Directory;
@@ -190,13 +189,6 @@ impl EngineThread {
         }
         if let Err(error) = self.engine.retry_lost_blocks() {
             tracing::debug!(%error, "cannot read the lost blocks again");
-        }
-        if self.shared.removes_damaged_files.load(Ordering::Relaxed) {
-            let paths = get_damaged_paths(&self.shared.directory);
-            match paths.iter().filter(|path| path.exists()).try_for_each(std::fs::remove_dir_all) {
-                Ok(()) => self.shared.removes_damaged_files.store(false, Ordering::Relaxed),
-                Err(error) => tracing::debug!(%error, "cannot delete the damaged storage"),
-            }
         }
         if self.shared.damaged_bytes.load(Ordering::Relaxed) > 0 {
             measure_damaged_segments(&self.shared);

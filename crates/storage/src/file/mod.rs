@@ -16,7 +16,7 @@ mod shared;
 mod tests;
 mod version_1;
 
-pub use open::OpenError;
+pub use open::{OpenError, get_damaged_paths};
 pub use shared::StorageMonitor;
 pub use version_1::{import_version_1, is_panic_caught};
 
@@ -205,10 +205,6 @@ impl Backend for FileBackend {
 
     fn erase_log(&mut self) {
         self.shared.queue.lock().erases_log = true;
-    }
-
-    fn remove_damaged_files(&mut self) {
-        self.shared.removes_damaged_files.store(true, Ordering::Relaxed);
     }
 
     fn send_command(&mut self, command: Command) {

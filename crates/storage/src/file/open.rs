@@ -96,7 +96,7 @@ fn load_directory(Opened { engine, log_reader, log_end, .. }: &mut Opened) -> Re
 }
 
 /// Returns where a damaged storage in `directory` is kept: beside it, or inside it if it is a mount point.
-pub(super) fn get_damaged_paths(directory: &Path) -> [PathBuf; 2] {
+pub fn get_damaged_paths(directory: &Path) -> [PathBuf; 2] {
     [directory.with_added_extension("damaged"), directory.join("damaged")]
 }
 

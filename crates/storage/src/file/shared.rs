@@ -124,8 +124,6 @@ pub(super) struct Shared {
     pub(super) replaced_state_bytes: AtomicU64,
     /// The size of the segments of the storage that was set aside as damaged.
     pub(super) damaged_bytes: AtomicU64,
-    /// Whether that storage has yet to be deleted.
-    pub(super) removes_damaged_files: AtomicBool,
     pub(super) is_closing: AtomicBool,
     pub(super) observed: Arc<Observed>,
 }
@@ -146,7 +144,6 @@ impl Shared {
             state_bytes: AtomicU64::default(),
             replaced_state_bytes: AtomicU64::default(),
             damaged_bytes: AtomicU64::default(),
-            removes_damaged_files: AtomicBool::default(),
             is_closing: AtomicBool::default(),
             observed: Arc::default(),
         }

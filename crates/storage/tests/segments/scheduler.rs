@@ -172,6 +172,20 @@ fn a_stalled_checkpoint_causes_congestion_until_it_completes() {
     assert!(!storage.is_congested());
 }
 
+#[test]
+fn log_that_an_earlier_run_has_filled_congests_no_full_storage() {
+    let fill_log = |storage: &mut MemoryStorage| {
+        storage.get_disk().set_full(true);
+        std::iter::from_fn(|| (!storage.is_congested()).then(|| storage.append_record(&[0; 1 << 20]))).count()
+    };
+    let mut storage = MemoryStorage::open(Default::default());
+    assert_eq!(fill_log(&mut storage), 192);
+    let mut storage = MemoryStorage::open(storage.get_disk().capture_image(listcast_storage::CrashOutcome::KEEP_ALL));
+    storage.replay_log(&mut |_, _| {}).unwrap();
+    assert!(storage.is_congested());
+    assert_eq!(fill_log(&mut storage), 192);
+}
+
 /// Logs 32 MiB/s for 8 s, of which the last second's is in memory. Returns the number of checkpoints.
 fn count_checkpoints_under_load(is_retained: bool) -> u64 {
     const STEP_BYTES: u64 = 2 << 20;
