@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness import generate_peer_id, require
 from harness.links import limit_downlinks
 

@@ -1,7 +1,5 @@
 """The archived members and former members of large groups block no call."""
 
-import pytest
-
 from harness import Stream, build_shim, generate_peer_id, poll_until, require, set_disk_fault
 
 TIMEOUT = {"timeout_ms": 60_000}

@@ -5,8 +5,6 @@ import contextlib
 import random
 import time
 
-import pytest
-
 from harness import get_messages, poll_until, require
 
 ERASURE_TIMEOUT_S = 60
