@@ -31,7 +31,7 @@ A restore of a backup takes no activation and no homes. Its shards are not later
 
 - Homes return only with protocol version 6. They do not if a shard of only outdated nodes serves before any storage peer that knows them has joined. The leader then logs an error.
 - One storage peer with a later disk among older copies brings its homes, even if it has no replica. They hide the groups that its history had deleted.
-- Peers of another history pass on no token or kick, also those of an earlier successor of the same backup.
+- A peer of [another successor](bugs/bug-1438-second-restore-revives-tokens.md) passes on tokens and kicks only if this cluster knows it, and both have started with protocol version 6.
 - A revoked token works until the first peer that knows of its revocation has joined.
 - The members of a cluster that has never had two controllers store no directory, and pass nothing on.
 - Above 64 peers, a peer that crashes has stored its directory up to a minute earlier.

@@ -201,3 +201,23 @@ def test_member_that_missed_the_restore_joins_with_a_rotated_secret(start_cluste
     move_node(member, restored_node)
     member.start()
     assert get_messages(member.receive_through(saved, 30)) == saved
+
+
+def test_restored_node_does_not_start_with_the_secret_of_the_live_cluster(start_cluster):
+    cluster = start_cluster(1, init_arguments=["--replicas=1"])
+    (live_node,), source, new_secret_file = (
+        cluster.nodes,
+        cluster.directory / "backups",
+        cluster.directory / "new-secret",
+    )
+    live_node.create_group("room", [live_node])
+    live_node.run_command("cluster", "backup", source)
+    node = cluster.create_node()
+    node.run_command("cluster", "restore", source, "--secret-file", new_secret_file)
+    node.seeds = [live_node.address]
+    node.start_process()
+    assert poll_until(lambda: not node.is_running(), 20)
+    assert "the secret is not that of its restore" in node.log_file.read_text()
+    node.secret_file, node.seeds = new_secret_file, [node.address]
+    node.start()
+    assert node.get_field("member_count", "/v1/groups/room") == 1

@@ -72,6 +72,44 @@ def test_restore_repeats_the_revocations_and_kicks_that_a_member_knows(start_clu
     assert "alice" in member.run_command("user", "list")
 
 
+def restore_on_new_node(cluster, source):
+    cluster.kill_nodes(cluster.nodes)
+    cluster.secret_file.unlink()
+    node = cluster.create_node()
+    node.run_command("cluster", "restore", source, "--secret-file", cluster.secret_file)
+    node.start()
+    return node
+
+
+def test_second_restore_repeats_the_revocations_that_a_member_knows_and_not_those_of_a_rehearsal(start_cluster):
+    """The first restore is of an older backup, so it has never had `later_token`."""
+    cluster = start_cluster(3, 1, init_arguments=["--replicas", "1"])
+    (node, *_, member), sources = cluster.nodes, [cluster.directory / name for name in ("older", "newer")]
+    revoked_token, rehearsed_token = create_token(node), create_token(node)
+    node.run_command("cluster", "backup", sources[0])
+    later_token = create_token(node)
+    node.run_command("cluster", "backup", sources[1])
+    node.run_command("user", "kick", "alice")
+    node.run_command("token", "revoke", revoked_token)
+    wait_until(lambda: not is_token_accepted(member, revoked_token), "the revocation at the member")
+    member.stop_process()
+
+    first_node = restore_on_new_node(cluster, sources[0])
+    member.seeds = [first_node.address]
+    member.start()
+    member.stop_process()
+    rehearsal_node = restore_on_new_node(cluster, sources[1])
+    rehearsal_node.run_command("token", "revoke", rehearsed_token)
+    rehearsal_node.stop_process()
+    second_node = restore_on_new_node(cluster, sources[1])
+    for moving_node in (rehearsal_node, member):
+        moving_node.seeds = [second_node.address]
+        moving_node.start()
+    tokens = (revoked_token, rehearsed_token, later_token)
+    assert [is_token_accepted(member, token) for token in tokens] == [False, True, True]
+    assert "alice" in member.run_command("user", "list")
+
+
 def assert_successor_keeps_later_home_sites(cluster):
     """The old log lacks the second site, and both namespaces."""
     (member,), groups = cluster.member_nodes, ["first/room", "second/room"]

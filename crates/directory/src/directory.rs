@@ -430,10 +430,11 @@ impl Contents {
             }
             Change::SetFinalId { final_id } => Arc::make_mut(&mut self.lineage).final_id = Some(final_id),
             Change::Restore => {
-                Arc::make_mut(&mut self.lineage).restored_version = self.version;
+                let predecessor_version =
+                    std::mem::replace(&mut Arc::make_mut(&mut self.lineage).restored_version, self.version);
                 // The directory is the same on every replica and in every replay, so an earlier entry keeps its effect.
                 if self.active_version >= 6 {
-                    Arc::make_mut(&mut self.tenancy).raise_revision(self.version);
+                    Arc::make_mut(&mut self.tenancy).start_successor(predecessor_version, self.version);
                 }
             }
             Change::AcceptShardLoss => Arc::make_mut(&mut self.lineage).shard_loss_version = self.version,

@@ -85,6 +85,11 @@ impl InheritedTenancy {
         revoked_ids.map(TenancyChange::RevokeToken).chain(kicks)
     }
 
+    /// Returns the revision up to which it has the changes of `successor`, if both have succeeded the same cluster.
+    pub fn find_fork_revision(&self, successor: &Tenancy) -> Option<u64> {
+        self.tenancy.find_fork_revision(successor)
+    }
+
     /// Returns whether it differs from the tenancy of `shared_revision` in more changes than its revision has counted since.
     /// Release 0.4.0 has then dropped its earlier changes, so an absent token need not be revoked. `shared_kick_time_ms` is
     /// the time of the latest kick in that revision.

@@ -9,7 +9,7 @@
 
 use crate::topic_changes::{TopicChange, TopicChanges, TopicRule};
 use crate::{Directory, Homes, NameFloor, ShardId, SiteId};
-use listcast_wire::{HomeIndex, as_positional, impl_serde_as_tagged};
+use listcast_wire::{DirectoryVersion, HomeIndex, as_positional, impl_serde_as_tagged};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -205,7 +205,13 @@ pub struct Tenancy {
     /// Needs protocol version 6.
     #[n(7)]
     topic_changes: Option<TopicChanges>,
+    /// The restored version of each of the latest predecessors since protocol version 6, and the revision from which its
+    /// successor has started, oldest first.
+    #[n(8)]
+    origins: Option<Vec<(DirectoryVersion, u64)>>,
 }
+
+const MAX_ORIGIN_COUNT: usize = 64;
 
 impl Tenancy {
     /// The length limit of a [`Prefix`].
@@ -355,7 +361,28 @@ impl Tenancy {
         }
     }
 
-    pub(crate) fn raise_revision(&mut self, revision: u64) {
+    /// Continues the history with `predecessor_version` as its successor with `restored_version`.
+    pub(crate) fn start_successor(
+        &mut self,
+        predecessor_version: DirectoryVersion,
+        restored_version: DirectoryVersion,
+    ) {
+        let origins = self.origins.get_or_insert_default();
+        origins.drain(..(origins.len() + 1).saturating_sub(MAX_ORIGIN_COUNT));
+        origins.push((predecessor_version, self.revision));
+        self.raise_revision(restored_version);
+    }
+
+    /// Returns the revision up to which both have the same changes, if they have started from one history.
+    pub(crate) fn find_fork_revision(&self, other: &Self) -> Option<u64> {
+        let mut origins = self.origins.iter().flatten().rev();
+        origins.find_map(|&(version, revision)| {
+            let (_, other_revision) = other.origins.iter().flatten().find(|origin| origin.0 == version)?;
+            Some(revision.min(*other_revision))
+        })
+    }
+
+    fn raise_revision(&mut self, revision: u64) {
         self.revision = self.revision.max(revision);
     }
 

@@ -3,6 +3,8 @@
 use crate::NodeError;
 use crate::secret::{generate_random_bytes, read_trimmed_file};
 use listcast_connection::CaughtUpMark;
+use listcast_directory::FinalId;
+use listcast_transport::ClusterSecret;
 use std::collections::BTreeSet;
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, Write};
@@ -24,6 +26,8 @@ const ABSENCE_PREFIXES_FILE: &str = "absence.prefixes";
 const ABSENCE_VERSION_FILE: &str = "absence.version";
 /// Exists from before the first file of a restore until after the last one.
 pub(crate) const UNFINISHED_RESTORE_FILE: &str = "restore.unfinished";
+/// Has the final ID of a restored directory until its first start.
+const SUCCESSOR_ID_FILE: &str = "successor.id";
 const PEERS_FILE: &str = "peers.txt";
 
 /// A data directory that no other node can use until this value is dropped.
@@ -102,6 +106,23 @@ impl DataDirectory {
 
     pub(crate) fn write_cluster_id(&self, cluster_id: [u8; 16]) -> Result<(), NodeError> {
         replace_file(&self.path.join(CLUSTER_ID_FILE), &format_checked_hex(&cluster_id))
+    }
+
+    pub(crate) fn write_successor_id(&self, final_id: FinalId) -> Result<(), NodeError> {
+        replace_file(&self.path.join(SUCCESSOR_ID_FILE), &format_checked_hex(&final_id))
+    }
+
+    /// Fails at the first start of a restored directory unless `secret` is that of its restore. A later start may be one of
+    /// a further successor.
+    pub(crate) fn confirm_successor_secret(&self, secret: &[u8]) -> Result<(), NodeError> {
+        let path = self.path.join(SUCCESSOR_ID_FILE);
+        let Some(final_id) = read_trimmed_file(&path).ok().and_then(|text| parse_checked_hex(&text)) else {
+            return Ok(());
+        };
+        if ClusterSecret::from_bytes(secret).get_successor_id() != Some(final_id) {
+            return Err(NodeError::RestoreSecretMismatch(self.path.clone()));
+        }
+        std::fs::remove_file(&path).map_err(NodeError::for_file("remove", &path))
     }
 
     /// Returns `None` if the file is absent or damaged.

@@ -44,6 +44,11 @@ pub enum NodeError {
         "the restore into data directory {0:?} has not finished; repeat `listcast cluster restore`, or empty the directory"
     )]
     RestoreUnfinished(PathBuf),
+    #[error(
+        "data directory {0:?} was restored from a backup, and the secret is not that of its restore; \
+         pass the --secret-file of that `listcast cluster restore`"
+    )]
+    RestoreSecretMismatch(PathBuf),
     #[error("{0:?} exceeds the limit of {MAX_SECRET_FILE_BYTES} bytes")]
     FileTooLarge(PathBuf),
     #[error("token file {0:?} must hold one non-empty line of visible ASCII; delete it to generate a new token")]

@@ -144,7 +144,7 @@ impl Node {
     /// With it, nodes that have a successor secret start that cluster, and without such a secret the controllers lose nothing.
     /// Returns the status once every shard serves, and has its whole backlog or has given up the rest.
     pub async fn recover_cluster(&self, accepts_data_loss: bool) -> Result<ClusterStatus, OperationError> {
-        let (mut has_accepted_loss, mut seen_summaries) = (false, Vec::new());
+        let (mut has_sent_command, mut seen_summaries) = (false, Vec::new());
         let (mut last_summary, mut change_time, mut progress_time) = (None, Instant::now(), Instant::now());
         let (mut max_host_count, mut progress_timeout) = (0, PROGRESS_TIMEOUT);
         let (mut first_outages, mut start_directory, mut has_seen_outage) = (BTreeMap::new(), None, false);
@@ -171,7 +171,7 @@ impl Node {
             if let Ok(status) = status {
                 let is_stable = change_time.elapsed() >= get_stable_time(&status);
                 if is_stable && status.describe_recovery_waits().is_empty() {
-                    if accepts_data_loss && !has_accepted_loss && !self.is_successor_new().await {
+                    if accepts_data_loss && !has_sent_command && !self.is_successor_new().await {
                         return Err(refuse_invalid(format!(
                             "the cluster serves, and the command has given up nothing. If its nodes were restored from \
                              a backup, {}",
@@ -228,7 +228,7 @@ impl Node {
                         }
                         first_outages.remove(&shard);
                     }
-                    has_accepted_loss |= status.may_recovery_lose_data();
+                    has_sent_command = true;
                     // The next status shows whether a command is still needed.
                     drop(self.submit_command(command).await);
                 }

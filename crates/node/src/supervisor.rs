@@ -90,6 +90,7 @@ impl Supervisor {
         let (secrets, data_directory, remembered, identity_seed) = run_blocking(move || {
             let secrets = Secrets::read_files(&secret_file)?;
             let data_directory = DataDirectory::open(&path)?;
+            data_directory.confirm_successor_secret(&secrets.current)?;
             let remembered = data_directory.read_peer_addresses();
             if !has_seeds && remembered.is_empty() && !path.join(CONTROLLER_STORE).exists() {
                 return Err(NodeError::NoSeeds(path));

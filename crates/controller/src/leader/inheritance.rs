@@ -27,7 +27,16 @@ impl Leader {
         {
             let is_own_cluster = request.expected_cluster_id.is_none_or(|id| id == self.draft.directory.cluster_id());
             if let Some(inherited) = request.inherited_directory.take().filter(|_| is_own_cluster) {
-                match self.merge_directory(state, &inherited, request.is_storage)? {
+                let progress = match state.tables.predecessor {
+                    Some(predecessor) if predecessor.restored_version == inherited.restored_version => {
+                        self.merge_directory(state, predecessor, &inherited, request.is_storage)?
+                    }
+                    Some(predecessor) => {
+                        self.merge_sibling_directory(state, predecessor, &inherited, sender.peer_id)?
+                    }
+                    None => MergeProgress::Complete,
+                };
+                match progress {
                     MergeProgress::Complete => {}
                     MergeProgress::NeedsTenancy => {
                         self.request_removals(sender, request.nonce);
@@ -65,17 +74,14 @@ impl Leader {
         Ok(())
     }
 
-    /// Plans one batch of what `inherited` has and this cluster lacks. It ignores another history, such as a rehearsal's.
+    /// Plans one batch of what `inherited` has and this cluster lacks.
     fn merge_directory(
         &mut self,
         state: &State,
+        predecessor: Predecessor,
         inherited: &InheritedDirectory,
         is_storage: bool,
     ) -> Result<MergeProgress, DeltaError> {
-        let is_same_history = |predecessor: &Predecessor| predecessor.restored_version == inherited.restored_version;
-        let Some(predecessor) = state.tables.predecessor.filter(is_same_history) else {
-            return Ok(MergeProgress::Complete);
-        };
         if !predecessor.is_backup && self.plan_inherited_activation(inherited.active_version) {
             self.draft.apply_changes()?;
             return Ok(MergeProgress::NeedsNextBatch);
@@ -99,6 +105,37 @@ impl Leader {
         if includes_homes {
             self.inherited_homes_revision = inherited.tenancy_revision;
         }
+        Ok(MergeProgress::Complete)
+    }
+
+    /// Like [`Self::merge_directory`], for the directory of another successor, on the disk of `peer_id`. It ignores that of
+    /// a rehearsal, which no peer of the predecessor joins.
+    fn merge_sibling_directory(
+        &mut self,
+        state: &State,
+        predecessor: Predecessor,
+        inherited: &InheritedDirectory,
+        peer_id: PeerId,
+    ) -> Result<MergeProgress, DeltaError> {
+        let is_known = find_peer(&self.draft.directory, &peer_id).is_some()
+            || state.tables.lifecycles.as_ref().is_some_and(|lifecycles| lifecycles.absences.contains_key(&peer_id));
+        let merged_revision = self.sibling_tenancy_revisions.get(&inherited.restored_version);
+        if !is_known || inherited.active_version < 6 || merged_revision >= Some(&inherited.tenancy_revision) {
+            return Ok(MergeProgress::Complete);
+        }
+        let Some(tenancy) = &inherited.tenancy else { return Ok(MergeProgress::NeedsTenancy) };
+        if let Some(tenancy_revision) = tenancy.find_fork_revision(self.draft.directory.tenancy()) {
+            let origin = Predecessor { tenancy_revision, ..predecessor };
+            self.plan_inherited_tenancy(state, origin, tenancy, inherited.active_version);
+        }
+        if !self.draft.changes.is_empty() {
+            self.draft.apply_changes()?;
+            return Ok(MergeProgress::NeedsNextBatch);
+        }
+        if self.sibling_tenancy_revisions.len() >= MAX_INHERITED_HASH_COUNT {
+            self.sibling_tenancy_revisions.clear();
+        }
+        self.sibling_tenancy_revisions.insert(inherited.restored_version, inherited.tenancy_revision);
         Ok(MergeProgress::Complete)
     }
 
@@ -160,7 +197,10 @@ impl Leader {
         // The activation of version 6 replaces each directory that has lost its tenancy.
         let is_damaged =
             active_version < 6 && inherited.has_lost_changes(directory.tenancy(), tenancy_revision, last_kick_time_ms);
+        let is_older = tenancy_revision < state.tables.predecessor.map_or(0, |own| own.tenancy_revision);
         let is_needed = |change: &TenancyChange| match change {
+            // A history from an older state has the kicks that the predecessor has forgotten since.
+            TenancyChange::KickUser(_, time_ms) if is_older && *time_ms <= last_kick_time_ms => false,
             // The committed directory still has a kick that this batch forgets.
             TenancyChange::KickUser(user, time_ms) => {
                 state.tables.forgotten_kicks.get(user).max(state.directory.tenancy().kicks().get(user)) < Some(time_ms)

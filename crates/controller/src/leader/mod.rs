@@ -114,6 +114,8 @@ pub(crate) struct Leader {
     inherited_hashes: rustc_hash::FxHashSet<u64>,
     /// The highest revision of a predecessor's tenancy that this leader has merged.
     inherited_tenancy_revision: u64,
+    /// The same for other successors, by their restored versions.
+    sibling_tenancy_revisions: std::collections::BTreeMap<listcast_wire::DirectoryVersion, u64>,
     /// The highest one that it has merged together with its homes.
     inherited_homes_revision: u64,
     /// The processes that are draining for good, as far as they have told this leader.
@@ -171,6 +173,7 @@ impl Leader {
             inheriting_admissions: VecDeque::new(),
             inherited_hashes: Default::default(),
             inherited_tenancy_revision: 0,
+            sibling_tenancy_revisions: Default::default(),
             inherited_homes_revision: 0,
             draining_peers: BTreeSet::new(),
             failed_voters: Vec::new(),

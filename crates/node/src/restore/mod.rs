@@ -108,6 +108,7 @@ impl RestoredDirectory {
         }
         load_tokens(&data_directory.path)?;
         data_directory.write_cluster_id(cluster_id)?;
+        data_directory.write_successor_id(options.successor.final_id)?;
         let marker_file = data_directory.path.join(UNFINISHED_RESTORE_FILE);
         fs::remove_file(&marker_file)
             .and_then(|()| sync_parent(&marker_file))
