@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import time
 
-from harness import build_shim, get_messages, poll_until, require, set_disk_fault
+from harness import build_shim, get_messages, poll_until, require, set_disk_fault, wait_until
 
 GROUPS = [f"room-{index}" for index in range(8)]
 COPY_COUNT = 3
@@ -263,3 +263,24 @@ def test_successor_revokes_no_holder_of_a_last_copy_before_its_repair(start_clus
     member.wait_until_ready()
     assert len(get_messages(member.receive_through(saved, 30))) == len(saved)
     assert poll_until(lambda: not revoked_node.is_running(), 60), "the revoked peer runs in the successor"
+
+
+def test_sealed_messages_survive_the_loss_of_the_first_site(start_cluster):
+    cluster = start_cluster(init_arguments=["--seal-size=1MiB", "--shards=2"])
+    first_site_nodes = [cluster.add_node(site="a") for _ in range(5)]
+    member = cluster.add_member(site="b")
+    cluster.wait_until_settled()
+    for group in GROUPS:
+        member.create_group(group, [member])
+    saved = member.save_messages(GROUPS, 150, 4000)
+    member.stop_process()
+    wait_until(lambda: cluster.get_status()["segments"]["segment_count"] >= 32, "the sealing")
+    for site in ("b", "b", "c", "c"):
+        cluster.add_node(site=site)
+    cluster.wait_until_settled()
+    wait_until(lambda: not cluster.get_status()["critical_sites"], "the spread of all copies over the sites")
+
+    cluster.kill_nodes(first_site_nodes)
+    member.start()
+
+    member.assert_delivery(saved, 60)

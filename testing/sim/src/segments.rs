@@ -215,6 +215,7 @@ impl Simulation {
         let directory = self.find_newest_directory()?;
         let peers = self.cluster.list_current_peers();
         let storage_peers = peers.iter().map(|&peer| &self.cluster.machines[peer]).filter(|machine| machine.is_storage);
+        let site_count = storage_peers.clone().map(|machine| machine.site).collect::<BTreeSet<_>>().len();
         let host_count = storage_peers.map(|machine| machine.host).collect::<BTreeSet<_>>().len();
         let target = directory.settings().get_segment_copy_count().min(host_count);
         let mut listed = BTreeSet::new();
@@ -228,6 +229,10 @@ impl Simulation {
                 copies.iter().filter(is_intact).map(|(peer, _)| self.cluster.machines[*peer].host).collect();
             if hosts.len() < target {
                 return Some(format!("segment {id} is intact on the hosts {hosts:?}, expected {target} hosts"));
+            }
+            let intact_sites = copies.iter().filter(is_intact).map(|(peer, _)| self.cluster.machines[*peer].site);
+            if target > 1 && site_count > 1 && intact_sites.collect::<BTreeSet<_>>().len() == 1 {
+                return Some(format!("segment {id} is intact only on the hosts {hosts:?}, which are in one site"));
             }
             listed.extend(copies);
         }

@@ -88,7 +88,8 @@ impl Simulation {
         )
     }
 
-    pub(crate) fn add_peer_on_host(&mut self, is_storage: bool, host: usize) -> Result<PeerNumber, Violation> {
+    /// Starts a new peer on `host`, whose site is its number modulo the number of sites.
+    pub fn add_peer_on_host(&mut self, is_storage: bool, host: usize) -> Result<PeerNumber, Violation> {
         let peer = self.add_machine(is_storage, host);
         self.cluster.machines[peer].client.uses_session = self.cluster.random.random();
         self.history.record_observation(self.cluster.now, peer, Observation::IdentityCreated);

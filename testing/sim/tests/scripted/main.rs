@@ -28,6 +28,7 @@ mod removals;
 mod replication;
 mod rolling_upgrades;
 mod sealed_keys;
+mod segment_spread;
 mod segment_transfers;
 mod segments;
 mod skips;

@@ -26,7 +26,7 @@ const MAX_QUERY_LENGTH: usize = 2048;
 const MAX_REPAIR_COUNT: usize = 4;
 /// A repair yields to other traffic until a segment is down to this many copies. It then also takes the higher rate.
 const URGENT_COPY_COUNT: usize = 2;
-const REPAIR_BYTES_PER_SECOND: u64 = 8 << 20;
+pub(super) const REPAIR_BYTES_PER_SECOND: u64 = 8 << 20;
 const URGENT_BYTES_PER_SECOND: u64 = 64 << 20;
 
 /// What one process has said of a listed copy.
@@ -83,6 +83,7 @@ pub(super) struct CopySurvey {
     /// The segments that lack copies, each after the number that it has.
     repairs: Vec<(usize, SegmentIndex)>,
     lost_indexes: VecDeque<SegmentIndex>,
+    moves: VecDeque<SegmentIndex>,
 }
 
 /// Returns one holder for each host that has a copy with one of `statuses` and is not draining.
@@ -182,6 +183,7 @@ impl Server<'_> {
             holders.retain(|holder| directory.is_live(holder.endpoint));
             !holders.is_empty()
         });
+        self.refresh_move_candidates();
         CopySurvey { copy_target: self.get_copy_target(), ..Default::default() }
     }
 
@@ -193,7 +195,10 @@ impl Server<'_> {
         copies: &[ListedCopy],
     ) {
         self.collect_queries(id, copies, &mut survey.queries);
-        if list_counted_holders(copies, &[Status::Intact]).len() >= survey.copy_target {
+        let intact_holders = list_counted_holders(copies, &[Status::Intact]);
+        if intact_holders.len() >= survey.copy_target {
+            let has_destination = self.service.segments.moves.has_destination(&intact_holders, survey.copy_target);
+            survey.moves.extend(has_destination.then_some(index));
             // Until then a denied copy may come back, as with a volume that was not mounted, and a damaged one has most blocks.
             let is_needless = |copy: &ListedCopy| matches!(copy.status, Status::Gone | Status::Damaged);
             if copies.iter().any(is_needless) {
@@ -211,8 +216,11 @@ impl Server<'_> {
         }
     }
 
-    /// Sends the queries of `survey`, and starts its repairs.
-    pub(super) fn finish_copy_survey(&mut self, CopySurvey { queries, mut repairs, lost_indexes, .. }: CopySurvey) {
+    /// Sends the queries of `survey`, and starts its repairs and moves.
+    pub(super) fn finish_copy_survey(
+        &mut self,
+        CopySurvey { queries, mut repairs, lost_indexes, moves, .. }: CopySurvey,
+    ) {
         for (holder, mut ids) in queries {
             // A query revokes a release, so it must not follow that of a copy which was unlisted during the survey.
             ids.retain(|id| self.service.segments.copies.confirmations.contains_key(id));
@@ -226,7 +234,9 @@ impl Server<'_> {
         let copies = &mut self.service.segments.copies;
         (copies.under_replicated_count, copies.lost_indexes) = (repairs.len(), lost_indexes);
         copies.repair_queue = repairs.into_iter().map(|(_, index)| index).collect();
+        self.service.segments.moves.queue = moves;
         self.start_repairs();
+        self.start_moves();
     }
 
     /// Returns the next segment that its rows should replace.
@@ -264,6 +274,12 @@ impl Server<'_> {
         }
     }
 
+    /// Returns the listed segments that have a running order.
+    pub(super) fn list_repaired_ids(&self) -> Vec<SegmentId> {
+        let ordered_ids = self.service.segments.orders.iter_segments();
+        ordered_ids.filter(|&id| self.state.segments.find_segment(id).is_some()).collect()
+    }
+
     /// Orders one further copy of each of the first segments in the queue.
     pub(super) fn start_repairs(&mut self) {
         if self.service.segments.copies.repair_queue.is_empty() {
@@ -271,8 +287,7 @@ impl Server<'_> {
         }
         let (mut candidates, min_count, target) = (BTreeMap::new(), self.get_min_copy_count(), self.get_copy_target());
         loop {
-            let ordered_ids = self.service.segments.orders.iter_segments();
-            let repaired_ids = ordered_ids.filter(|&id| self.state.segments.find_segment(id).is_some()).collect_vec();
+            let repaired_ids = self.list_repaired_ids();
             let queue = &mut self.service.segments.copies.repair_queue;
             let Some(index) = queue.pop_front_if(|_| repaired_ids.len() < MAX_REPAIR_COUNT) else { return };
             let Some(segment) = self.state.segments.get_segment(index) else { continue };
@@ -329,6 +344,7 @@ impl Server<'_> {
         failed_repairs.remove(&id);
         spare_holders.entry(id).and_modify(|holders| holders.retain(|other| other.peer != holder.peer));
         copies.retain(|copy| copy.placement.peer != holder.peer);
+        self.remove_moved_copy(&mut copies, holder);
         while copies.len() >= self.get_copy_target() + EXTRA_PLACEMENT_COUNT {
             let get_rank = |copy: &ListedCopy| std::cmp::Reverse(copy.status as u8);
             copies.remove(copies.iter().position_min_by_key(|copy| get_rank(copy)).unwrap_or(0));

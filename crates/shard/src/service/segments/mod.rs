@@ -18,6 +18,7 @@ mod reads;
 mod removals;
 mod rewrites;
 mod sealing;
+mod spread;
 mod survey;
 mod unlisted;
 
@@ -67,6 +68,7 @@ pub(super) struct Segments {
     health: health::Health,
     orders: orders::Orders,
     copies: copies::Copies,
+    moves: spread::Moves,
     reads: reads::SealedReads,
     key_reads: key_reads::KeyReads,
     expiry: expiry::Expiry,
@@ -170,6 +172,7 @@ impl Server<'_> {
         }
         if has_finished_repair {
             self.start_repairs();
+            self.start_moves();
         }
         if has_finished_expiry {
             self.start_list_reads();

@@ -96,7 +96,8 @@ impl Server<'_> {
     fn send_order(&mut self, RunningOrder { holder, order, limit, is_background, .. }: RunningOrder) {
         let body = match limit {
             _ if !self.context.directory.is_version_5_active() => Body::Place(order.into()),
-            FillLimit::NewData => Body::Place(order.into()),
+            FillLimit::NewData if !is_background => Body::Place(order.into()),
+            FillLimit::NewData => Body::PlaceWithin { order: order.into(), max_percent: 75, is_background },
             FillLimit::Repair => Body::PlaceWithin { order: order.into(), max_percent: 94, is_background },
             FillLimit::UrgentRepair => Body::PlaceWithin { order: order.into(), max_percent: 100, is_background },
             FillLimit::Replacement => Body::PlaceWithin { order: order.into(), max_percent: 105, is_background },

@@ -78,7 +78,7 @@ impl Server<'_> {
         self.release_orphans(holder, orphans);
     }
 
-    /// Releases those `copies` of `holder` whose segments have enough others. A drain needs no more of them than the
+    /// Releases those `copies` of `holder` whose segments have enough others, in enough sites. A drain needs no more of them than the
     /// remaining hosts can hold.
     pub(super) fn shed_copies(&mut self, holder: &Holder, copies: Vec<CopyId>) {
         if self.is_backlogged() {
@@ -98,7 +98,7 @@ impl Server<'_> {
             };
             let (own, others): (Vec<_>, Vec<_>) =
                 self.list_copies(segment).into_iter().partition(|copy| copy.placement.peer == holder.peer);
-            if self.count_lasting_copies(&others) < required_count.max(1) {
+            if self.count_lasting_copies(&others) < required_count.max(1) || self.improves_spread(*holder, &others) {
                 continue;
             } else if own.iter().any(|copy| copy.placement.get_copy_id(id.segment) == id) {
                 self.set_holders(index, others.iter().map(|copy| copy.placement).collect());

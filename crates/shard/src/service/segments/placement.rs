@@ -75,7 +75,7 @@ impl Server<'_> {
         holders.filter(|holder| self.can_order_from(holder, limit)).take(MAX_CANDIDATE_COUNT).collect()
     }
 
-    fn list_replica_hosts(&self) -> Vec<HostId> {
+    pub(super) fn list_replica_hosts(&self) -> Vec<HostId> {
         let replicas = self.log.get_assignment().target.iter();
         replicas.filter_map(|replica| Some(self.context.directory.get_peer(replica.index)?.host)).collect()
     }

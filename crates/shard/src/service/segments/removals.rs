@@ -38,11 +38,15 @@ impl Removals {
 }
 
 impl Server<'_> {
-    /// Returns the number of hosts that have confirmed one of `copies`, and are neither draining nor about to be removed.
     pub(super) fn count_lasting_copies(&self, copies: &[ListedCopy]) -> usize {
+        self.list_lasting_holders(copies).len()
+    }
+
+    /// Returns one holder for each host that has confirmed one of `copies`, and is neither draining nor about to be removed.
+    pub(super) fn list_lasting_holders(&self, copies: &[ListedCopy]) -> Vec<Holder> {
         let is_leaving = |holder| self.service.segments.removals.is_leaving(self.context.now, &holder);
         let copies = copies.iter().copied().filter(|copy| !copy.holder.is_some_and(is_leaving)).collect_vec();
-        list_counted_holders(&copies, &[Status::Intact]).len()
+        list_counted_holders(&copies, &[Status::Intact])
     }
 
     /// Returns the holders of the listed segments that `entry` would change or remove.
