@@ -112,6 +112,11 @@ impl Simulation {
         *image = storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
     }
 
+    /// Makes the running process of `peer` fail its writes of segments, but not those of its replicas.
+    pub fn fail_segment_writes(&mut self, peer: PeerNumber) {
+        self.cluster.machines[peer].segment_volume.set_condition(crate::DiskCondition::FailingWrites);
+    }
+
     /// Makes the later processes of `peer` run as with `--no-storage`.
     pub fn disable_storage(&mut self, peer: PeerNumber) {
         self.cluster.machines[peer].is_storage = false;

@@ -440,7 +440,8 @@ fn status_names_the_site_that_has_all_copies_of_a_segment() -> TestResult {
     simulation.set_subscriber_stalled(2, true);
     save_messages(&mut simulation, 1, HOME_GROUP, 1)?;
     crate::segments::wait_for_segments(&mut simulation, 1)?;
-    (7..=11).try_for_each(|_| simulation.add_peer(true).map(drop))?;
+    // The replicas move to these hosts, and the segment cannot.
+    (7..=11).try_for_each(|_| simulation.add_peer(true).map(|peer| simulation.fail_segment_writes(peer)))?;
     for expected_sites in [&["site-0"][..], &[]] {
         simulation.advance_time(30 * SECOND)?;
         assert_eq!(simulation.query_cluster_status(1)?.unwrap().critical_sites, expected_sites);
