@@ -156,7 +156,7 @@ pub struct RunConfiguration {
     pub has_primary_multicast: bool,
     /// Whether the workload reads the receipts of its messages.
     pub reads_receipts: bool,
-    /// Whether the workload has devices.
+    /// Whether the workload has MQTT clients.
     pub has_devices: bool,
     /// The number of group names that the workload uses.
     pub group_count: usize,
@@ -224,6 +224,19 @@ impl RunConfiguration {
     pub fn enable_sealing(&mut self, seal_bytes: u64) {
         self.settings.seal_bytes = Some(seal_bytes);
         self.lowered_thresholds.push(ThresholdKind::Segment);
+    }
+
+    /// Like [`Self::from_seed`], but always with MQTT clients. An even seed has a small cluster without faults, in which
+    /// their promises with a time limit apply too.
+    pub fn from_mqtt_seed(seed: u64) -> Self {
+        let mut configuration = if seed.is_multiple_of(2) { Self::new(seed, 3, 0) } else { Self::from_seed(seed) };
+        if seed.is_multiple_of(2) {
+            let random = &mut Random::seed_from_u64(!seed);
+            configuration.settings.initial_shard_count = 2;
+            configuration.sync_latency = draw_duration(random, Duration::from_micros(100), Duration::from_millis(30));
+            configuration.workload_interval = Duration::from_secs(5);
+        }
+        Self { has_devices: true, ..configuration }
     }
 
     /// Draws every parameter from `seed`. Each run omits some fault kinds, so that rare combinations get their turn.
@@ -332,6 +345,6 @@ impl RunConfiguration {
     }
 }
 
-fn choose_value<T: Copy>(random: &mut Random, values: &[T]) -> T {
+pub(crate) fn choose_value<T: Copy>(random: &mut Random, values: &[T]) -> T {
     *values.choose(random).expect("values must not be empty")
 }

@@ -125,7 +125,7 @@ impl Simulation {
         // A new group, because a send to an old one would repair a notification that the cluster has forgotten.
         self.probe_new_group(groups.last().map_or(0, |group| group + 1).max(self.cluster.configuration.group_count))?;
         self.wait_for_deliveries(&groups)?;
-        self.check_device_service()?;
+        self.check_mqtt_service()?;
         self.wait_until_primaries_are_home()?;
         self.wait_until_segments_settle()
     }

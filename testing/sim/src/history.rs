@@ -242,6 +242,8 @@ pub struct History {
     pub features: FeatureHistory,
     /// What devices did and saw.
     pub devices: crate::devices::DeviceHistory,
+    /// What MQTT clients sent and received.
+    pub mqtt: crate::mqtt::MqttHistory,
     /// The start and the end of each period in which some disk may have had no room for a call, in order.
     pub disk_shortages: Vec<(Time, Time)>,
     /// The prefixes of the namespaces whose quotas may refuse a send.

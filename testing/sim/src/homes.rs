@@ -94,7 +94,7 @@ impl Simulation {
     fn choose_home(&mut self) -> (String, usize) {
         let prefix = match self.cluster.random.random_range(0..8) {
             0 => "group-".to_owned(),
-            1 => "device/".to_owned(),
+            1 => crate::devices::GROUP_PREFIX.to_owned(),
             2 => "session-".to_owned(),
             _ => format!("group-{}", self.choose_group()),
         };

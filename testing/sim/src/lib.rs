@@ -26,6 +26,7 @@ mod injector;
 mod journal;
 mod leases;
 mod machine;
+pub mod mqtt;
 mod namespaces;
 mod network;
 mod operator;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use clap::{Args, Parser};
 use listcast_sim::check::Promise;
 use listcast_sim::fleet::FleetCommand;
-use listcast_sim::{RunConfiguration, RunReport, run_seed, trace};
+use listcast_sim::{RunConfiguration, RunReport, run_configuration, trace};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -28,11 +28,28 @@ enum Command {
         /// Which events to print, such as "info,listcast_shard=trace". "debug" includes every call and delivery.
         #[arg(long, env = "RUST_LOG", default_value = "debug")]
         filter: String,
+        #[command(flatten)]
+        workload: WorkloadArguments,
     },
 }
 
 #[derive(Args)]
+struct WorkloadArguments {
+    /// Every seed has MQTT clients, and an even one has no fault of the cluster.
+    #[arg(long = "mqtt")]
+    is_mqtt: bool,
+}
+
+impl WorkloadArguments {
+    fn create_configuration(&self, seed: u64) -> RunConfiguration {
+        if self.is_mqtt { RunConfiguration::from_mqtt_seed(seed) } else { RunConfiguration::from_seed(seed) }
+    }
+}
+
+#[derive(Args)]
 struct RunArguments {
+    #[command(flatten)]
+    workload: WorkloadArguments,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
@@ -96,6 +113,7 @@ fn run_range(arguments: &RunArguments) -> bool {
         for sender in vec![sender; thread_count] {
             scope.spawn(move || {
                 let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
+                let run_seed = |seed| run_configuration(arguments.workload.create_configuration(seed));
                 seeds.take_while(|seed| *seed < end_seed).try_for_each(|seed| sender.send((seed, run_seed(seed))).ok())
             });
         }
@@ -123,10 +141,10 @@ fn run_range(arguments: &RunArguments) -> bool {
     failure_count == 0
 }
 
-fn replay_seed(seed: u64, filter: &str) -> bool {
+fn replay_seed(configuration: RunConfiguration, filter: &str) -> bool {
     trace::install_subscriber(filter);
-    println!("{:?}", RunConfiguration::from_seed(seed));
-    let mut report = run_seed(seed);
+    println!("{configuration:?}");
+    let (seed, mut report) = (configuration.seed, run_configuration(configuration));
     let violation = report.violation.take();
     println!("{report:?}");
     violation.inspect(|violation| println!("seed {seed}: {violation}")).is_none()
@@ -136,7 +154,7 @@ fn main() -> ExitCode {
     let has_passed = match Command::parse() {
         Command::Run(arguments) => run_range(&arguments),
         Command::Fleet(command) => command.run_scenario().inspect_err(|error| eprintln!("{error:#}")).is_ok(),
-        Command::Replay { seed, filter } => replay_seed(seed, &filter),
+        Command::Replay { seed, filter, workload } => replay_seed(workload.create_configuration(seed), &filter),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

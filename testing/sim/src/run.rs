@@ -12,6 +12,9 @@ use crate::history::{Observation, format_time};
 use crate::injector::Injector;
 use crate::{FaultKind, RunConfiguration, Simulation};
 
+/// How long the workload of a run without faults lasts at least.
+const FAULT_FREE_DURATION: Duration = Duration::from_secs(40);
+
 /// What a run did. Equal seeds give equal reports.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RunReport {
@@ -41,7 +44,7 @@ pub struct RunReport {
     pub segment_count: usize,
     /// The number of comparisons of a sealed message with its row.
     pub compared_message_count: usize,
-    /// The number of messages, values, gaps and removals that devices received.
+    /// The number of messages, values and notices that MQTT clients received.
     pub device_delivery_count: usize,
     /// The number of transient messages that subscribers received.
     pub transient_count: usize,
@@ -87,6 +90,9 @@ fn run_phases(simulation: &mut Simulation) -> Result<bool, Violation> {
     }
     simulation.start_workload();
     simulation.start_random_backups();
+    if simulation.cluster.configuration.fault_kinds.is_empty() {
+        simulation.advance_time(FAULT_FREE_DURATION)?;
+    }
     let result = Injector::inject_faults(simulation, images).and_then(|is_recoverable| {
         simulation.heal_faults()?;
         simulation.stop_workload();
@@ -116,6 +122,7 @@ fn summarize_run(simulation: &Simulation) -> RunReport {
     let mut hasher = rustc_hash::FxHasher::default();
     calls.iter().for_each(|call| call.get_end().hash(&mut hasher));
     records.iter().for_each(|record| (record.stamp, record.peer).hash(&mut hasher));
+    simulation.history.mqtt.items.iter().for_each(|(stamp, number, _)| (stamp, number).hash(&mut hasher));
     let initial_shard_count = simulation.cluster.configuration.settings.initial_shard_count as usize;
     let shard_count = simulation.find_newest_directory().map_or(0, |directory| directory.shard_count());
     RunReport {
@@ -135,7 +142,7 @@ fn summarize_run(simulation: &Simulation) -> RunReport {
         split_count: shard_count.saturating_sub(initial_shard_count),
         segment_count: simulation.segment_checker.known_segments.len(),
         compared_message_count: simulation.segment_checker.compared_message_count,
-        device_delivery_count: simulation.history.devices.count_deliveries(),
+        device_delivery_count: simulation.history.mqtt.count_deliveries(),
         transient_count: (simulation.history.features.events.iter())
             .filter(|(.., event)| matches!(event, listcast_group::Event::Transient { .. }))
             .count(),

@@ -59,13 +59,13 @@ impl Simulation {
     /// Makes the applications act at random from now on.
     pub fn start_workload(&mut self) {
         self.workload.next_step_time = Some(self.cluster.now);
-        self.start_device_workload();
+        self.start_mqtt_workload();
     }
 
     /// Starts no more calls, and makes every subscriber read and acknowledge at once.
     pub fn stop_workload(&mut self) {
         self.workload.next_step_time = None;
-        self.stop_device_workload();
+        self.stop_mqtt_workload();
         for peer in 0..self.cluster.machines.len() {
             self.cluster.machines[peer].subscriber.delays_acks = false;
             self.set_subscriber_stalled(peer, false);

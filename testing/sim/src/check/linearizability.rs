@@ -162,9 +162,9 @@ fn list_floors(index: &HistoryIndex, call: &Call, log: &GroupLog) -> BTreeSet<Se
         get_last_sequence(deletion).map_or_else(all_sequences, |sequence| vec![sequence])
     });
     // A group of devices is deleted without a call, and has at most one message for each thing that they have done.
-    let devices = &history.devices;
-    let has_old_device = devices.connections.first().is_some_and(|(start, _)| Some(start.time) <= drop_limit);
-    let message_count = if has_old_device { devices.items.len() + devices.calls.len() } else { 0 } as Sequence;
+    let mqtt = &history.mqtt;
+    let has_old_device = mqtt.connections.first().is_some_and(|next| Some(next.start.time) <= drop_limit);
+    let message_count = if has_old_device { mqtt.items.len() + history.devices.calls.len() } else { 0 } as Sequence;
     let starts = skip_floors.iter().chain([history.sequence_floor]);
     let floors = floors.chain(starts.flat_map(|floor| floor..=floor + message_count));
     floors.filter(|floor| get_first_sequence(call).is_none_or(|first| first == floor + 1)).collect()

@@ -15,6 +15,7 @@ mod losses;
 mod membership;
 mod membership_events;
 mod messages;
+mod mqtt;
 mod receipts;
 mod retention;
 mod skips;
@@ -34,6 +35,7 @@ use rayon::prelude::*;
 use crate::history::{GroupNumber, History, PeerNumber};
 use index::{GroupHistory, HistoryIndex};
 pub(crate) use membership::get_added_peers;
+pub(crate) use mqtt::{check_mqtt, check_mqtt_progress};
 pub(crate) use retention::get_group_retention;
 use subscriptions::Receiver;
 
@@ -88,6 +90,10 @@ pub enum Promise {
     SessionsEnd,
     /// The will of a connection that was lost is saved.
     WillsAreSent,
+    /// No will follows a DISCONNECT, precedes its delay, or follows a resume within that.
+    NoFalseWill,
+    /// A node ends an MQTT connection only for a documented reason, and never in favor of an earlier one.
+    ConnectionsHold,
     /// After the faults end, the cluster serves, restores its replicas and drains its backlogs.
     Progress,
     /// No state machine panics, spins, or stops with an error.
@@ -147,6 +153,7 @@ fn check_cluster(
     features::check_features(history, floors, complete_peers)?;
     transients::check_transients(history)?;
     devices::check_devices(history)?;
+    mqtt::check_mqtt(history)?;
     losses::check_loss_notices(history, complete_peers)?;
     retention::check_absence_notices(history)
 }

@@ -1,7 +1,5 @@
 //! The connections of devices, which read their events at short intervals. They use the product's own types.
 
-mod workload;
-
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -15,7 +13,7 @@ use crate::history::{PeerNumber, Stamp};
 use crate::{Random, Simulation};
 
 /// The groups of devices have names that start with this.
-pub const GROUP_PREFIX: &str = "device/";
+pub const GROUP_PREFIX: &str = "device";
 /// Is added to the index of a peer's call to give its index among the results of [`crate::features`].
 pub(crate) const FIRST_CALL_INDEX: usize = 1 << 30;
 const MAX_READ_INTERVAL: Duration = Duration::from_millis(30);
@@ -79,17 +77,11 @@ pub(crate) struct Devices {
     /// Has its own generator, so that the other calls and the faults of a seed do not depend on it.
     random: Random,
     open: BTreeMap<ConnectionNumber, OpenConnection>,
-    workload: Option<workload::DeviceWorkload>,
 }
 
 impl Devices {
     pub fn new(seed: u64) -> Self {
-        Self {
-            next_step_time: None,
-            random: Random::seed_from_u64(seed.rotate_left(16)),
-            open: BTreeMap::new(),
-            workload: None,
-        }
+        Self { next_step_time: None, random: Random::seed_from_u64(seed.rotate_left(16)), open: BTreeMap::new() }
     }
 }
 
@@ -197,6 +189,7 @@ impl Simulation {
             let Some((&number, open)) =
                 open.find(|(_, next)| (next.peer, next.run_count, next.id) == (peer, run_count, id))
             else {
+                self.handle_mqtt_event(peer, id, event);
                 continue;
             };
             let publications = open.early_publications.take().unwrap_or_default();
@@ -222,9 +215,9 @@ impl Simulation {
                 self.devices.open.entry(number).and_modify(|open| open.unacknowledged = None);
             }
         }
-        self.run_device_workload();
+        self.run_mqtt_step();
         let interval = self.devices.random.random_range(Duration::from_micros(1)..MAX_READ_INTERVAL);
-        let is_active = !self.devices.open.is_empty() || self.devices.workload.is_some();
+        let is_active = !self.devices.open.is_empty() || self.mqtt.is_active();
         self.devices.next_step_time = is_active.then_some(self.cluster.now + interval);
     }
 }

@@ -52,7 +52,7 @@ impl<'a> Log<'a> {
         let history = &full_history.devices;
         let (sends, indexes, saved, copies) = Default::default();
         let mut log = Self { history, sends, indexes, saved, copies };
-        for call in &history.calls {
+        for call in history.calls.iter().filter(|_| !history.connections.is_empty()) {
             let Operation::Send { payload, .. } = &call.request.operation else { continue };
             let index =
                 log.add_attempt((payload, &[]), &call.request.group, full_history.peer_ids[call.peer], call.start);
