@@ -26,13 +26,22 @@ struct Arguments {
     /// The number of threads of builds and simulations [default: the number of cores].
     #[arg(long)]
     threads: Option<usize>,
+    /// The Cargo profile. `dev` builds much faster, and suits the bugs that need few seeds.
+    #[arg(long, default_value = "release")]
+    profile: String,
 }
 
 /// Returns the lowest seed that fails, and the name of its checker.
-fn find_failure(simulator: &Path, seeds: Range<u64>, thread_count: usize) -> Result<Option<(u64, String)>> {
+fn find_failure(
+    simulator: &Path,
+    mutant: &Mutant,
+    seeds: Range<u64>,
+    thread_count: usize,
+) -> Result<Option<(u64, String)>> {
     let output = Command::new(simulator)
         .args(["run", "--max-failures=1", &format!("--threads={thread_count}")])
         .args([format!("--first-seed={}", seeds.start), format!("--seed-count={}", seeds.end - seeds.start)])
+        .args(mutant.is_mqtt.then_some("--mqtt"))
         .output()?;
     let parse_failure = |line: &str| {
         let mut fields = line.strip_prefix("seed ")?.split(": ");
@@ -53,8 +62,8 @@ fn catch_by_seeds(
 ) -> Result<Option<String>> {
     let simulator = scratch.run_with_mutant(mutant, || scratch.build_simulator())?;
     let mut first_seed = 0;
-    while let Some((seed, checker)) = find_failure(&simulator, first_seed..seed_count, thread_count)? {
-        if find_failure(original, seed..seed + 1, 1)?.is_none() {
+    while let Some((seed, checker)) = find_failure(&simulator, mutant, first_seed..seed_count, thread_count)? {
+        if find_failure(original, mutant, seed..seed + 1, 1)?.is_none() {
             return Ok(Some(format!("{checker} | {}", seed + 1)));
         }
         eprintln!("seed {seed} fails without any bug, and does not count");
@@ -71,14 +80,14 @@ fn catch_by_script(scratch: &Scratch, mutant: &Mutant, script: &str) -> Result<O
 }
 
 fn main() -> Result<ExitCode> {
-    let Arguments { names, seed_count, threads } = Arguments::parse();
+    let Arguments { names, seed_count, threads, profile } = Arguments::parse();
     let thread_count = threads.unwrap_or(std::thread::available_parallelism()?.get());
     let mut mutants = mutant::load_mutants()?;
     for name in &names {
         ensure!(mutants.iter().any(|mutant| mutant.name == *name), "mutants.toml has no bug named {name:?}");
     }
     mutants.retain(|mutant| names.is_empty() || names.contains(&mutant.name));
-    let scratch = Scratch::synchronize(thread_count)?;
+    let scratch = Scratch::synchronize(thread_count, profile)?;
     let original = scratch.build_original()?;
     let mut exit_code = ExitCode::SUCCESS;
     println!("| Bug | Checker | Seeds |\n|---|---|---|");

@@ -15,6 +15,9 @@ pub struct Mutant {
     edits: Vec<(String, String)>,
     /// The test in `testing/sim/tests/scripted` that catches a bug whose history is too rare for random seeds.
     pub script: Option<String>,
+    /// Whether only the seeds of `listcast-sim run --mqtt` are tried.
+    #[serde(default)]
+    pub is_mqtt: bool,
     /// The package and the test target of a `script` that is elsewhere.
     test_target: Option<(String, String)>,
 }

@@ -9,11 +9,12 @@ use std::process::{Command, Output};
 pub struct Scratch {
     directory: PathBuf,
     job_count: usize,
+    profile: String,
 }
 
 impl Scratch {
     /// Brings the copy up to date. Unchanged files keep their modification times, so builds are incremental.
-    pub fn synchronize(job_count: usize) -> Result<Self> {
+    pub fn synchronize(job_count: usize, profile: String) -> Result<Self> {
         let root = get_repository_root();
         let directory = root.join("target/mutants");
         fs::create_dir_all(&directory)?;
@@ -25,7 +26,7 @@ impl Scratch {
         let mut manifest: toml::Value = toml::from_str(&manifest)?;
         manifest["workspace"]["members"] = vec!["crates/*", "testing/*", "bench/*"].into();
         fs::write(directory.join("Cargo.toml"), toml::to_string(&manifest)?)?;
-        Ok(Self { directory, job_count })
+        Ok(Self { directory, job_count, profile })
     }
 
     /// Builds the simulator without a bug, and returns the path of an executable that later builds leave alone.
@@ -49,7 +50,8 @@ impl Scratch {
     pub fn build_simulator(&self) -> Result<PathBuf> {
         let output = self.run_cargo("build", &["--package", "listcast-sim"])?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        Ok(self.directory.join("target/release/listcast-sim"))
+        let profile_directory = if self.profile == "dev" { "debug" } else { &self.profile };
+        Ok(self.directory.join("target").join(profile_directory).join("listcast-sim"))
     }
 
     /// Returns whether the scripted test `name` passes.
@@ -63,7 +65,7 @@ impl Scratch {
 
     fn run_cargo(&self, subcommand: &str, arguments: &[&str]) -> std::io::Result<Output> {
         Command::new(env!("CARGO"))
-            .args([subcommand, "--quiet", "--release", "--target-dir", "target"])
+            .args([subcommand, "--quiet", "--profile", &self.profile, "--target-dir", "target"])
             .arg(format!("--jobs={}", self.job_count))
             .args(arguments)
             // A check that only prevents the effect of a bug in a release build must still show the bug.

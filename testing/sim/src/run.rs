@@ -81,7 +81,9 @@ fn run_phases(simulation: &mut Simulation) -> Result<bool, Violation> {
     // Some runs start their faults while the cluster is still forming.
     let configuration = &simulation.cluster.configuration;
     if !configuration.fault_kinds.contains(&FaultKind::LostHistory)
-        && (simulation.cluster.random.random_bool(0.9) || configuration.overlaps_destructive_faults)
+        && (simulation.cluster.random.random_bool(0.9)
+            || configuration.overlaps_destructive_faults
+            || configuration.fault_kinds.is_empty())
     {
         simulation.wait_until_healthy()?;
     }

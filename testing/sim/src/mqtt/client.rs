@@ -84,10 +84,7 @@ impl ModelClient {
     /// Returns whether it is connected, and has no open request or delivery.
     pub fn is_idle(&self) -> bool {
         let is_link_idle = |link: &Link| link.is_accepted && !link.is_disconnected && link.request_ids.is_empty();
-        self.link.as_ref().is_some_and(is_link_idle)
-            && self.exchanges.is_empty()
-            && self.held_ids.is_empty()
-            && self.acks.is_empty()
+        self.link.as_ref().is_some_and(is_link_idle) && self.exchanges.is_empty() && self.acks.is_empty()
     }
 
     /// Starts the connection `number`. It sets Clean Start in `connect` until a CONNACK has confirmed an earlier one.

@@ -34,7 +34,7 @@ use tcp::{NodeSocket, Tcp};
 
 /// Exists before a client uses it, and is neither purged nor deleted. It gets the wills.
 pub const PERMANENT_GROUP: &str = "device-0";
-/// The same, but its `max_bytes` makes it refuse large messages while it has a backlog.
+/// The same, but at times it has a `max_bytes`, and refuses messages.
 pub const LIMITED_GROUP: &str = "device-1";
 /// Clients create the others, which operators purge and delete.
 pub const GROUPS: [&str; 4] = [PERMANENT_GROUP, LIMITED_GROUP, "device-2", "device-3"];
@@ -102,7 +102,8 @@ fn create_token(denied_group: Option<&str>) -> bytes::Bytes {
         "subscribe": Vec::from_iter(groups.map(|group| format!("{group}/#"))),
         "max_rate": u32::MAX,
     });
-    let token = EncodingKey::from_secret(SECRET).and_then(|key| jsonwebtoken::encode(&Header::default(), &claims, &key));
+    let token =
+        EncodingKey::from_secret(SECRET).and_then(|key| jsonwebtoken::encode(&Header::default(), &claims, &key));
     token.expect("the secret and the claims are valid").into()
 }
 
@@ -182,11 +183,14 @@ impl Simulation {
         client.close_link(&mut recorder, false);
     }
 
-    /// Stops the MQTT threads of `peer` for `duration`.
+    /// Stops the MQTT threads of `peer` for `duration`. Its new connections cannot tell that from a pause of the process.
+    /// The edge would continue a claim meanwhile, so nothing happens while there is one.
     pub fn stall_mqtt_server(&mut self, peer: PeerNumber, duration: Duration) {
         let machine = &self.cluster.machines[peer];
         let (_, server) = self.mqtt.servers.entry(peer).or_insert_with(|| (machine.run_count, Server::default()));
-        server.resume_time = self.cluster.now + duration;
+        if !server.has_claim() {
+            server.resume_time = self.cluster.now + duration;
+        }
     }
 
     /// Makes the requests of all connections to `group` wait for `duration`.

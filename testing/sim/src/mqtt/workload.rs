@@ -72,6 +72,10 @@ fn parse_name(name: &str) -> GroupName {
     name.parse().expect("the name has fewer than 255 bytes")
 }
 
+fn create_limit_update(max_bytes: Option<u64>) -> Operation {
+    Operation::Update(GroupUpdate { max_bytes: Some(max_bytes), ..GroupUpdate::default() })
+}
+
 fn draw_delay(random: &mut Random, max_millis: u64) -> Duration {
     draw_duration(random, Duration::from_millis(1), Duration::from_millis(max_millis))
 }
@@ -230,7 +234,7 @@ impl Simulation {
             let mut properties = PublishProperties::default();
             match random.random_range(0..10) {
                 0..3 => properties.user_properties.push(("idempotency-key".into(), number.to_string().into())),
-                3..5 => properties.message_expiry_interval = NonZeroU32::new(100_000),
+                3..5 => properties.message_expiry_interval = NonZeroU32::new(choose_value(random, &[2, 100_000])),
                 5..8 if publish.retain => {
                     properties.user_properties.push((NUMBER_PROPERTY.into(), number.to_string().into()));
                     publish.payload = Bytes::new();
@@ -318,7 +322,8 @@ impl Simulation {
                 let pace = Pace {
                     max_read_bytes: choose_value(random, &[None, None, None, Some(0), Some(40)]),
                     max_ack_count: choose_value(random, &[None, None, Some(0), Some(1)]),
-                    is_blocking: random.random_bool(0.3),
+                    // Before protocol version 6, a subscribe can wait for an ack.
+                    is_blocking: random.random_bool(0.3) && self.cluster.configuration.initial_version >= 6,
                     keeps_acks: random.random(),
                 };
                 self.set_mqtt_pace(client, pace);
@@ -355,10 +360,6 @@ impl Simulation {
         let steps = [
             (PERMANENT_GROUP, Operation::Create { members, is_open: false }),
             (LIMITED_GROUP, Operation::Create { members: Vec::new(), is_open: false }),
-            (
-                LIMITED_GROUP,
-                Operation::Update(GroupUpdate { max_bytes: Some(Some(LIMITED_GROUP_BYTES)), ..<_>::default() }),
-            ),
         ];
         steps.into_iter().find(|(group, operation)| {
             !self.history.devices.calls.iter().any(|call| {
@@ -381,6 +382,7 @@ impl Simulation {
         let (group, operation) = set_up_call.unwrap_or_else(|| match random.random_range(0..20) {
             0 if has_removals => (temporary_group, Operation::Delete),
             1 if has_removals => (temporary_group, Operation::Purge),
+            6..9 => (LIMITED_GROUP, create_limit_update(random.random_bool(0.4).then_some(LIMITED_GROUP_BYTES))),
             2..6 if has_removals => {
                 let device = get_device_id(&format_session_name(random.random_range(1..CLIENT_COUNT)));
                 (any_group, Operation::Leave { peer: Some(device) })
@@ -506,6 +508,17 @@ impl Simulation {
         if self.mqtt.workload.is_none() {
             return Ok(());
         }
+        // A client of MQTT 3.1.1 whose own backlog fills the group would be closed before each of its acks.
+        let peer = self.cluster.list_current_peers()[0];
+        self.wait_for_clients(|simulation| {
+            let result =
+                simulation.complete_device_group_call(peer, parse_name(LIMITED_GROUP), create_limit_update(None))?;
+            Ok(if let Some(Ok(_)) = result {
+                Ok(())
+            } else {
+                Promise::Progress.fail(format!("an update got {result:?}"))
+            })
+        })?;
         self.wait_until_mqtt_clients_are_served()?;
         self.mqtt.workload = None;
         self.wait_for_clients(Self::check_sessions_ended)?;

@@ -115,6 +115,8 @@ impl Server<'_> {
                 // A retry must not be saved again, and a new send must not be acknowledged unless it is saved.
                 (KeyOrigin::Predecessor, true) => PredecessorKey,
                 (KeyOrigin::Unknown, true) => UnknownKeyOrigin,
+                // A device cannot tell the groups of a name apart, and its retry may have a lower expiry in its headers.
+                (KeyOrigin::Predecessor, false) if caller.is_device() => IdempotencyConflict,
                 (KeyOrigin::Predecessor, false) => continue,
             };
             if let Some(key) = send.idempotency_key.filter(|_| reason == UnknownKeyOrigin) {

@@ -10,6 +10,9 @@ use crate::check::{Promise, Violation};
 use crate::history::Stamp;
 use crate::mqtt::{ConnectionNumber, LIMITED_GROUP, MqttConnection, MqttHistory, MqttItem};
 
+/// With their headers, these may be the 64 KiB of `docs/reference/mqtt.md`.
+const MAX_EARLY_PAYLOAD_BYTES: usize = 56 << 10;
+
 /// What the items of one connection amount to.
 pub struct Summary<'a> {
     pub connection: &'a MqttConnection,
@@ -22,6 +25,8 @@ pub struct Summary<'a> {
     pub close_stamp: Option<Stamp>,
     /// When the node has first ended its device.
     pub release_stamp: Option<Stamp>,
+    /// When the node has first told the edge that the client may be gone.
+    pub reaction_stamp: Option<Stamp>,
     pub is_closed_by_node: bool,
     /// The code of the node's DISCONNECT, or of its refusing CONNACK.
     pub end_code: Option<u8>,
@@ -32,6 +37,8 @@ pub struct Summary<'a> {
     pub has_fatal_publication: bool,
     /// Whether the client has sent a packet before it has read the CONNACK.
     pub is_pipelined: bool,
+    /// The size of the payloads among those packets.
+    pub early_bytes: usize,
     /// Whether the edge has reported a gap or a removal, which ends a session without a filter for notices.
     pub has_notice: bool,
 }
@@ -60,18 +67,23 @@ pub fn summarize_connections(history: &MqttHistory) -> Vec<Summary<'_>> {
         disconnect: None,
         close_stamp: None,
         release_stamp: None,
+        reaction_stamp: None,
         is_closed_by_node: false,
         end_code: None,
         has_lost_input: false,
         has_discarded_will: false,
         has_fatal_publication: false,
         is_pipelined: false,
+        early_bytes: 0,
         has_notice: false,
     }));
     let mut is_discarding = vec![false; summaries.len()];
     for &(stamp, number, ref item) in &history.items {
         let summary = &mut summaries[number];
         summary.is_pipelined |= summary.acceptance.is_none() && matches!(item, MqttItem::Sent(_));
+        if let MqttItem::Command(DeviceCommand::YieldClaim { .. } | DeviceCommand::Disconnect { .. }) = item {
+            summary.reaction_stamp.get_or_insert(stamp);
+        }
         match item {
             MqttItem::Received(Packet::ConnectAck(answer)) if answer.reason_code == ConnectAckReason::Success => {
                 summary.acceptance = Some((stamp, answer.session_present));
@@ -80,6 +92,7 @@ pub fn summarize_connections(history: &MqttHistory) -> Vec<Summary<'_>> {
             MqttItem::Received(Packet::Disconnect(packet)) => summary.end_code = Some(packet.reason_code as u8),
             MqttItem::Sent(Packet::Disconnect(packet)) => summary.disconnect = Some((stamp, packet)),
             MqttItem::Sent(Packet::Publish(publish)) => {
+                summary.early_bytes += if summary.acceptance.is_none() { publish.payload.len() } else { 0 };
                 summary.has_fatal_publication |= publish.topic.starts_with(LIMITED_GROUP)
                     && (publish.packet_id.is_none() || !summary.connection.is_version_5);
             }
@@ -126,7 +139,9 @@ fn check_end(log: &Log, number: ConnectionNumber, summary: &Summary) -> Result<(
                 || (!summary.connection.is_version_5 && (summary.has_fatal_publication || summary.has_notice))
         }
     };
-    require(is_explained, Promise::ConnectionsHold, describe_end)
+    // The node takes a client for gone that writes more than it reads before the CONNACK.
+    let may_be_dropped = summary.acceptance.is_none() && summary.early_bytes >= MAX_EARLY_PAYLOAD_BYTES;
+    require(is_explained || may_be_dropped || log.has_known_issue_1559(number), Promise::ConnectionsHold, describe_end)
 }
 
 pub fn check_ends(log: &Log) -> Result<(), Violation> {

@@ -31,6 +31,8 @@ pub struct Inbox<'a> {
     exactly_once: BTreeSet<(&'a str, Sequence)>,
     /// The message of each identifier that has had no PUBREL, and whether it is a retained value.
     held_ids: BTreeMap<NonZeroU16, (&'a str, Sequence, bool)>,
+    /// Those of them for which the client has sent no PUBREC.
+    pub unanswered_ids: BTreeSet<NonZeroU16>,
 }
 
 impl Inbox<'_> {
@@ -66,20 +68,22 @@ impl<'a> Session<'a> {
         self.log.connections[self.stream.number.expect("a session starts with a connection")].connection
     }
 
-    /// Returns whether a connection of the client may have dropped `save` because of its Maximum Packet Size.
-    fn is_too_large(&self, save: Save) -> bool {
-        self.get_connection()
-            .connect
-            .max_packet_size
-            .is_some_and(|limit| save.message.packet_bytes > limit.get() as usize)
+    /// Returns whether `save` may have expired, or exceeds the client's Maximum Packet Size.
+    fn may_be_dropped(&self, Save { message, .. }: Save) -> bool {
+        let limit = self.get_connection().connect.max_packet_size;
+        message.may_expire || limit.is_some_and(|limit| message.packet_bytes > limit.get() as usize)
+    }
+
+    fn is_owed(&self, save: Save) -> bool {
+        self.filters.find_owed_qos(save, self.log.has_version_5_rules(save.message.start)).is_some()
     }
 
     /// Checks that the client has what it is owed of `group`, after this connection's last message and up to `through`.
     fn check_received(&self, group: &'a str, through: Sequence) -> Result<(), Violation> {
         let first = self.stream.last_sequences.get(group).map_or(0, |last| last + 1);
-        let start = self.get_connection().start;
+        let acceptance = self.stream.number.and_then(|number| self.log.connections[number].acceptance);
         let is_owed = |save: &Save| {
-            let is_earlier = save.message.start < start;
+            let is_earlier = acceptance.is_none_or(|(stamp, _)| save.message.start < stamp);
             // Before protocol version 6, only its connection knows of an ended filter.
             let needs_active_filter = is_earlier && self.log.has_version_5_rules(save.message.start);
             self.filters
@@ -88,7 +92,7 @@ impl<'a> Session<'a> {
         };
         let mut saves =
             self.log.iter_saves(group, first, through).filter(|save| !self.inbox.is_processed(group, save.sequence));
-        let missed = saves.find(|save| is_owed(save) && !self.is_too_large(*save));
+        let missed = saves.find(|save| is_owed(save) && !self.may_be_dropped(*save));
         require(missed.is_none(), Promise::SavedIsDelivered, || format!("the session has missed {missed:?}"))
     }
 
@@ -162,7 +166,7 @@ impl<'a> Session<'a> {
         for index in Vec::from_iter(self.stream.value_filters.extract_if(.., is_due)) {
             let filter = &self.filters.list[index];
             let is_missing =
-                |save: &Save| !self.stream.values.contains(&(group, save.sequence)) && !self.is_too_large(*save);
+                |save: &Save| !self.stream.values.contains(&(group, save.sequence)) && !self.may_be_dropped(*save);
             let missed =
                 self.list_stable_values(filter, stamp).into_iter().find(is_missing).filter(|_| filter.is_active());
             require(missed.is_none(), Promise::ExactReads, || format!("{filter:?} has missed the value {missed:?}"))?;
@@ -241,6 +245,7 @@ impl<'a> Session<'a> {
         require(*denied_group != Some(group), Promise::MembershipBoundaries, || "the token does not cover it".into())?;
         if let (QoS::ExactlyOnce, Some(packet_id)) = (publish.qos, publish.packet_id) {
             let held = self.inbox.held_ids.insert(packet_id, (group, sequence, is_value));
+            self.inbox.unanswered_ids.extend(held.is_none().then_some(packet_id));
             let is_other = held.is_some_and(|held| held != (group, sequence, is_value));
             require(!is_other, Promise::SavedIsDelivered, || format!("the client holds its identifier for {held:?}"))?;
             let is_repeated = held.is_none() && !is_value && !self.inbox.exactly_once.insert((group, sequence));
@@ -251,7 +256,12 @@ impl<'a> Session<'a> {
 
     /// A client may pass a message on only at its PUBREL, so those must be in order too.
     pub fn check_release(&mut self, packet_id: NonZeroU16) -> Result<(), Violation> {
+        let is_unanswered = self.inbox.unanswered_ids.remove(&packet_id);
         let Some((group, sequence, false)) = self.inbox.held_ids.remove(&packet_id) else { return Ok(()) };
+        let is_given_up = is_unanswered && self.is_owed(self.log.get_save(group, sequence));
+        require(!is_given_up || self.log.may_lose_messages(self.client), Promise::SavedIsDelivered, || {
+            format!("the started delivery of {sequence} in {group} is not repeated")
+        })?;
         let passed = self.inbox.held_ids.values().find(|held| held.0 == group && held.1 < sequence && !held.2);
         require(passed.is_none(), Promise::SendOrder, || {
             format!("the PUBREL of {sequence} precedes that of {passed:?}")
@@ -265,6 +275,11 @@ impl<'a> Session<'a> {
         let result = GROUPS.into_iter().try_for_each(|group| {
             self.check_received(group, Sequence::MAX).and(self.check_values_received(group, end, end))
         });
+        let mut held = self.inbox.held_ids.values();
+        let unreleased =
+            held.find(|&&(group, sequence, is_value)| !is_value && self.is_owed(self.log.get_save(group, sequence)));
+        let result =
+            result.and(require(unreleased.is_none(), Promise::Progress, || format!("{unreleased:?} has no PUBREL")));
         result.or_else(|Violation { promise, details }| {
             promise.fail(format!("MQTT connection {number:?} of client {client} at the end: {details}"))
         })

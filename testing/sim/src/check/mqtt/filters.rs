@@ -115,9 +115,10 @@ impl<'a> Filters<'a> {
     }
 
     /// Handles the notice of a removal. It may be late or repeated, so any of the group's filters may still exist.
+    /// It may also precede the SUBACK of a filter that it has ended.
     pub fn handle_removal(&mut self, group: &str) {
         for filter in self.iter_mut().filter(|filter| get_group(filter.text) == group) {
-            filter.answer_stamp = None;
+            (filter.answer_stamp, filter.end_stamp) = (None, Some(filter.request_stamp));
         }
     }
 

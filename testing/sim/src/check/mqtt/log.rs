@@ -1,6 +1,7 @@
 //! The messages that clients and peers have sent, and the sequences with which any edge has seen them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use listcast_edge::{Delivery, DeviceCommand, DeviceEvent, get_device_id};
@@ -28,6 +29,8 @@ pub struct Message<'a> {
     pub packet_bytes: usize,
     pub is_retained: bool,
     pub has_key: bool,
+    /// Whether its Message Expiry Interval can end within the run.
+    pub may_expire: bool,
     pub is_will: bool,
     /// The connection of its first attempt, unless a peer has sent it.
     pub connection: Option<ConnectionNumber>,
@@ -83,6 +86,7 @@ impl<'a> Message<'a> {
             packet_bytes: 0,
             is_retained: false,
             has_key: false,
+            may_expire: false,
             is_will: false,
             connection: None,
             start,
@@ -130,6 +134,11 @@ impl<'a> Log<'a> {
                 log.record_save(parse_payload(payload), (group.as_str(), *sequence), *stamp)?;
             }
         }
+        let mut next_save = None;
+        for (&(group, _), (_, end)) in log.saves.iter_mut().rev() {
+            *end = next_save.filter(|(name, _)| *name == group).map_or(*end, |(_, next_end)| next_end).min(*end);
+            next_save = Some((group, *end));
+        }
         Ok(log)
     }
 
@@ -176,6 +185,8 @@ impl<'a> Log<'a> {
                 packet_bytes: bytes.len(),
                 is_retained: publish.retain,
                 has_key: find_property(publish, "idempotency-key").is_some(),
+                may_expire: (publish.properties.as_ref().and_then(|properties| properties.message_expiry_interval))
+                    .is_some_and(|seconds| u64::from(seconds.get()) < RunConfiguration::LONG_RETENTION.as_secs()),
                 connection: Some(connection),
                 ..Message::new(number, &publish.topic, &publish.payload, stamp)
             }
@@ -218,7 +229,7 @@ impl<'a> Log<'a> {
         message.sequences.first().map(|&sequence| self.get_save(message.get_group(), sequence))
     }
 
-    pub fn get_shortest_retention(&self) -> std::time::Duration {
+    pub fn get_shortest_retention(&self) -> Duration {
         self.history.retention_settings.iter().map(|setting| setting.period).min().unwrap_or_default()
     }
 
@@ -245,7 +256,35 @@ impl<'a> Log<'a> {
         !self.has_long_retention() || GROUPS.into_iter().any(has_call)
     }
 
-    /// Returns whether a connection has started before `stamp` under protocol version 5, which lacks some promises.
+    /// Returns whether the client of the connection `number` has closed it right behind its packets, and it has got the
+    /// session within their time limit, but after a later connection.
+    pub fn has_known_issue_1556(&self, number: ConnectionNumber) -> bool {
+        let (summary, later) = (&self.connections[number], &self.connections[number + 1..]);
+        let is_overtaken = |claim: Stamp| {
+            let mut successors = later.iter().filter(|next| next.connection.client == summary.connection.client);
+            claim.time - summary.connection.start.time < Duration::from_millis(500)
+                && successors.any(|next| next.claim_stamp.is_some_and(|stamp| stamp < claim))
+        };
+        summary.acceptance.is_none() && summary.claim_stamp.is_some_and(is_overtaken)
+    }
+
+    /// Returns whether the connection `number` has got the session before a node has noticed, within 100 ms, that its
+    /// client has closed an earlier one without a CONNACK. The edge continues the claim of that one meanwhile.
+    pub fn has_known_issue_1559(&self, number: ConnectionNumber) -> bool {
+        let (summary, earlier) = (&self.connections[number], &self.connections[..number]);
+        let is_noticed_late = |other: &Summary| {
+            other.close_stamp.zip(other.reaction_stamp).zip(summary.claim_stamp).is_some_and(
+                |((close, reaction), claim)| {
+                    claim.time <= reaction.time && reaction.time - close.time < Duration::from_millis(100)
+                },
+            )
+        };
+        earlier.iter().any(|other| {
+            other.connection.client == summary.connection.client && other.acceptance.is_none() && is_noticed_late(other)
+        })
+    }
+
+    /// Returns whether a connection has started after `stamp` under protocol version 5, which lacks some promises.
     pub fn has_version_5_rules(&self, stamp: Stamp) -> bool {
         self.history.mqtt.last_version_5_stamp.is_some_and(|last| stamp < last)
     }

@@ -41,8 +41,6 @@ fn check_answer(
     let has_cause = match code {
         PublishAckReason::NoMatchingSubscribers => is_temporary(group),
         PublishAckReason::QuotaExceeded => group == LIMITED_GROUP || log.history.devices.may_refuse_sends,
-        // A key conflicts in a later group of the same name.
-        PublishAckReason::ImplementationSpecificError => publish.dup && is_temporary(group),
         _ => false,
     };
     require(has_cause, Promise::CallsEnd, describe_answer)?;
@@ -99,7 +97,8 @@ fn check_single_save(log: &Log, message: &Message) -> Result<(), Violation> {
     // A purge of a deleted group drops its keys.
     let may_lose_key =
         !log.has_long_retention() || log.iter_calls(message.get_group(), Operation::Purge).next().is_some();
-    let may_repeat = is_repeated && (!has_key || may_lose_key);
+    let may_repeat = is_repeated
+        && (!has_key || may_lose_key || message.connection.is_some_and(|number| log.has_known_issue_1556(number)));
     require(message.sequences.len() <= 1 || may_repeat, Promise::OneSequence, || format!("{message:?} is saved twice"))
 }
 
@@ -115,7 +114,7 @@ fn must_follow(log: &Log, later: &Message, earlier: &Message) -> bool {
     let may_be_refused = group == LIMITED_GROUP || log.history.devices.may_refuse_sends;
     let is_refusal_fatal = !first_summary.connection.is_version_5 && !log.has_version_5_rules(earlier.start);
     let may_be_passed = is_temporary(group) || (may_be_refused && !is_refusal_fatal);
-    later.start > if may_be_passed { earlier.last_start } else { earlier.start }
+    later.start > if may_be_passed { earlier.last_start } else { earlier.start } && !log.has_known_issue_1556(first)
 }
 
 fn check_order(log: &Log, group: &str) -> Result<(), Violation> {

@@ -47,13 +47,23 @@ impl<'a> Session<'a> {
     /// Returns whether the session may have ended between the start of the connection `first` and the claim of `last`.
     fn may_have_ended(&self, first: ConnectionNumber, last: ConnectionNumber) -> bool {
         let (log, connections) = (self.log, &self.log.connections);
+        // Before protocol version 6, the delayed claim of an earlier connection can follow that of `first`.
+        let is_unfenced = log.has_version_5_rules(connections[first].connection.start);
+        let first = if is_unfenced { 0 } else { first };
+        // A claim that yields spares only the filters of a later connection.
+        let may_be_erased = !self.filters.iter().any(|filter| filter.is_active())
+            && self.iter_connections(0, last).any(|number| {
+                log.has_known_issue_1556(number) && connections[number].claim_stamp > connections[first].claim_stamp
+            });
         self.may_end_at_gap()
+            || may_be_erased
+            || self.iter_connections(first, last).any(|number| log.has_known_issue_1559(number))
             || self.iter_connections(first, last).any(|number| {
                 let connection = connections[number].connection;
                 // A session of MQTT 3.1.1 expires after the cluster's retention period.
                 let may_expire =
                     connections[number].has_short_expiry() || !(connection.is_version_5 || log.has_long_retention());
-                (number > first && connection.connect.clean_start) || (number < last && may_expire)
+                ((number > first || is_unfenced) && connection.connect.clean_start) || (number < last && may_expire)
             })
     }
 
@@ -76,7 +86,8 @@ impl<'a> Session<'a> {
             let is_expected =
                 if code < 0x80 { !is_denied } else { is_denied || self.log.history.devices.may_refuse_sends };
             require(is_expected, Promise::CallsEnd, || format!("{filter:?} has the code {code:#x}"))?;
-            self.stream.value_filters.extend((code < 0x80 && filter.needs_values).then_some(index));
+            let is_repeated = self.filters.list[index + 1..].iter().any(|later| later.text == filter.text);
+            self.stream.value_filters.extend((code < 0x80 && filter.needs_values && !is_repeated).then_some(index));
         }
         Ok(())
     }
@@ -95,9 +106,16 @@ impl<'a> Session<'a> {
         }
         match item {
             _ if self.stream.number != Some(number) => {}
-            MqttItem::Sent(Packet::Subscribe(packet)) => self.filters.handle_subscribe(stamp, number, packet),
+            MqttItem::Sent(Packet::Subscribe(packet)) => {
+                // A repeated subscribe moves the values that are still due to its own position.
+                let is_repeated =
+                    |index: usize| packet.topic_filters.iter().any(|(text, _)| text == self.filters.list[index].text);
+                self.stream.value_filters.retain(|&index| !is_repeated(index));
+                self.filters.handle_subscribe(stamp, number, packet);
+            }
             MqttItem::Sent(Packet::Unsubscribe(packet)) => self.filters.handle_unsubscribe(stamp, packet),
             MqttItem::Sent(Packet::PublishAck(answer)) => _ = self.stream.open_ids.remove(&answer.packet_id),
+            MqttItem::Sent(Packet::PublishReceived(answer)) => _ = self.inbox.unanswered_ids.remove(&answer.packet_id),
             MqttItem::Sent(Packet::PublishComplete(answer)) => _ = self.stream.open_ids.remove(&answer.packet_id),
             MqttItem::Received(Packet::ConnectAck(answer)) if answer.reason_code == ConnectAckReason::Success => {
                 self.check_connack(number, answer)?;
