@@ -141,7 +141,7 @@ fn check_end(log: &Log, number: ConnectionNumber, summary: &Summary) -> Result<(
     };
     // The node takes a client for gone that writes more than it reads before the CONNACK.
     let may_be_dropped = summary.acceptance.is_none() && summary.early_bytes >= MAX_EARLY_PAYLOAD_BYTES;
-    require(is_explained || may_be_dropped || log.has_known_issue_1559(number), Promise::ConnectionsHold, describe_end)
+    require(is_explained || may_be_dropped || log.has_known_issue_1565(number), Promise::ConnectionsHold, describe_end)
 }
 
 pub fn check_ends(log: &Log) -> Result<(), Violation> {

@@ -270,7 +270,7 @@ impl<'a> Log<'a> {
 
     /// Returns whether the connection `number` has got the session before a node has noticed, within 100 ms, that its
     /// client has closed an earlier one without a CONNACK. The edge continues the claim of that one meanwhile.
-    pub fn has_known_issue_1559(&self, number: ConnectionNumber) -> bool {
+    pub fn has_known_issue_1565(&self, number: ConnectionNumber) -> bool {
         let (summary, earlier) = (&self.connections[number], &self.connections[..number]);
         let is_noticed_late = |other: &Summary| {
             other.close_stamp.zip(other.reaction_stamp).zip(summary.claim_stamp).is_some_and(
