@@ -1,6 +1,6 @@
 //! A fixed set of seeds keeps every promise, and a seed determines its run.
 
-use listcast_sim::{RunReport, run_seed};
+use listcast_sim::{RunConfiguration, RunReport, run_configuration, run_seed};
 
 const THREAD_COUNT: u64 = 4;
 const SEEDS_PER_THREAD: u64 = 30;
@@ -30,6 +30,16 @@ fn fixed_seeds_keep_every_promise() {
         compute_total(|report| report.decommission_count),
     ];
     assert!(!totals.contains(&0), "expected every count to be positive, got {totals:?}");
+}
+
+/// The fixed seeds above have MQTT clients only under faults, where their promises with a time limit do not apply.
+#[test]
+fn mqtt_clients_of_a_stable_cluster_keep_every_promise() {
+    for seed in (0..32).step_by(2) {
+        let report = run_configuration(RunConfiguration::from_mqtt_seed(seed));
+        assert_eq!(report.violation, None, "replay with: cargo run -p listcast-sim -- replay --mqtt {seed}");
+        assert!(report.device_delivery_count > 0, "seed {seed} has no delivery");
+    }
 }
 
 /// Seeds that once failed: a rejection of an earlier epoch that was taken for an empty log, two controllers whose

@@ -90,10 +90,13 @@ struct Search<'a> {
     final_sequence: Sequence,
 }
 
-/// Returns whether `call` adds data, and a disk may have had no room for it.
+/// Returns whether `call` needs space, and a disk may have had no room for it.
 fn is_explained_by_shortage(history: &History, call: &Call) -> bool {
     let (call_start, call_end) = (call.get_start().time, call.get_end().unwrap_or(history.last_stamp).time);
-    matches!(call.action, Action::Send { .. } | Action::Create { .. } | Action::Join { .. })
+    // A list of the members restores those that have been absent for two retention periods.
+    let may_restore_members = call.action == Action::ListMembers
+        && history.retention_settings.iter().any(|setting| 2 * setting.period < call_end - listcast_wire::Time(0));
+    (may_restore_members || matches!(call.action, Action::Send { .. } | Action::Create { .. } | Action::Join { .. }))
         && history
             .disk_shortages
             .iter()

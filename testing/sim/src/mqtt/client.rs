@@ -124,9 +124,16 @@ impl ModelClient {
     }
 
     pub fn close_link(&mut self, recorder: &mut Recorder, is_by_node: bool) {
-        let Some(Link { number, tcp, .. }) = self.link.take() else { return };
-        tcp.borrow_mut().to_node.is_closed = true;
-        tcp.borrow_mut().transfer_to_node(recorder.now);
+        if let Some(Link { tcp, .. }) = &self.link {
+            tcp.borrow_mut().to_node.is_closed = true;
+            tcp.borrow_mut().transfer_to_node(recorder.now);
+        }
+        self.detach_link(recorder, is_by_node);
+    }
+
+    /// Stops using the socket without closing it.
+    pub fn detach_link(&mut self, recorder: &mut Recorder, is_by_node: bool) {
+        let Some(Link { number, .. }) = self.link.take() else { return };
         recorder.record_item(number, MqttItem::Closed { is_by_node });
         let keeps_acks = self.pace.keeps_acks;
         self.acks.retain(|(connection, _, stamp)| keeps_acks && *connection == number && stamp.is_some());

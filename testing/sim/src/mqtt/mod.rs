@@ -159,6 +159,17 @@ impl Simulation {
         client.close_link(&mut recorder, false);
     }
 
+    /// Makes `client` forget its socket, which stays open and sends the remaining bytes.
+    pub fn detach_mqtt_connection(&mut self, client: ClientNumber) {
+        let (client, mut recorder) = self.split_mqtt_client(client);
+        client.detach_link(&mut recorder, false);
+    }
+
+    /// See [`MqttHistory::is_cluster_stable`].
+    pub fn set_cluster_stable(&mut self, is_cluster_stable: bool) {
+        self.history.mqtt.is_cluster_stable = is_cluster_stable;
+    }
+
     /// Sets how `client` reads and acknowledges.
     pub fn set_mqtt_pace(&mut self, client: ClientNumber, pace: Pace) {
         self.split_mqtt_client(client).0.pace = pace;

@@ -19,6 +19,7 @@ mod load;
 mod lost_blocks;
 mod many_segments;
 mod membership_events;
+mod mqtt;
 mod namespaces;
 mod network;
 mod partitions;
