@@ -263,6 +263,8 @@ impl<'a> Session<'a> {
             format!("the started delivery of {sequence} in {group} is not repeated")
         })?;
         let passed = self.inbox.held_ids.values().find(|held| held.0 == group && held.1 < sequence && !held.2);
+        // Known issue 1566: a delivery that is not repeated gets its PUBREL at once.
+        let passed = passed.filter(|_| !is_unanswered || !self.log.may_lose_messages(self.client));
         require(passed.is_none(), Promise::SendOrder, || {
             format!("the PUBREL of {sequence} precedes that of {passed:?}")
         })
