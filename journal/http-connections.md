@@ -14,7 +14,7 @@ The wait counts as the handshake's round trip, so a late request is still probed
 
 **Chosen.** The node writes two more bytes of the status line. A closed socket answers with a reset, and a half-closed one acknowledges them. Two cases needed more:
 
-- After its half-close, a client's close sends nothing. So the acknowledgment counts for 100 ms, and the event loop checks its age when it starts the change. Otherwise the node probes again, three times at most.
+- After its half-close, a client's close sends nothing. At first the acknowledgment counted for 100 ms. Since [bug 1716](bugs/bug-1716-half-closed-send-follows-later-one.md), the event loop holds the change during the probe.
 - A TCP proxy forwards a close as a half-close, and acknowledges the probe. So an end that arrives 100 ms or more after the request, by the kernel's timestamps, counts as giving up. That request is refused, with a response.
 
 hyper no longer drops a handler at the end of the input, so a task polls for the reset. Without it, clients that time out on a silent shard would hold the connection limit.
@@ -22,7 +22,7 @@ hyper no longer drops a handler at the end of the input, so a task polls for the
 **Rejected.** Accepting a half-closed change only if no other change of its group has started since the probe is exact, but a busy group would refuse nearly all of them. Holding later changes
 for the probe lets one client stall a group.
 
-**Limit.** A change can follow a later one if its client half-closes and then gives up within 100 ms of the probe, or gives up within 100 ms of its request behind a TCP proxy.
+**Limit.** A change can follow a later one if its client gives up within 100 ms of its request behind a TCP proxy.
 
 ## A pooled connection
 

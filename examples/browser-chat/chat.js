@@ -4,7 +4,7 @@ import mqtt from "./mqtt.js";
 
 const MAX_LINE_COUNT = 500;
 const SESSION_TAKEN_OVER = 0x8e;
-const user = new URLSearchParams(location.search).get("user");
+const user = new URLSearchParams(location.search).get("user")?.normalize() ?? null;
 const presenceTopic = `chat/presence/${user}`;
 const findElement = (selector) => document.querySelector(selector);
 // The lines, the last position and the unconfirmed messages are stored together, so they always agree.
@@ -19,12 +19,20 @@ function saveState() {
   localStorage.setItem(`chat/${user}`, JSON.stringify(state));
 }
 
+function renderLines(list, lines) {
+  list.replaceChildren(...lines.map((line) => Object.assign(document.createElement("li"), { textContent: line })));
+}
+
 function renderPage() {
   const list = findElement("#messages");
-  list.replaceChildren(
-    ...state.lines.map((line) => Object.assign(document.createElement("li"), { textContent: line })),
+  const { scrollTop } = list;
+  const isAtEnd = scrollTop + list.clientHeight >= list.scrollHeight - 1;
+  renderLines(list, state.lines);
+  list.scrollTop = isAtEnd ? list.scrollHeight : scrollTop;
+  renderLines(
+    findElement("#outbox"),
+    state.outbox.map(({ text }) => `Sending: ${text}`),
   );
-  list.scrollTop = list.scrollHeight;
   const names = [...presence].filter(([, entry]) => entry.isOnline).map(([name]) => name);
   findElement("#presence").textContent = names.sort().join(", ");
 }
@@ -51,6 +59,7 @@ function publishMessage({ key, text }) {
     if (error) return;
     state.outbox = state.outbox.filter((message) => message.key !== key);
     saveState();
+    renderPage();
   });
 }
 
@@ -122,6 +131,7 @@ findElement("#composer").addEventListener("submit", (event) => {
   const message = { key: crypto.randomUUID(), text: event.target.text.value };
   state.outbox.push(message);
   saveState();
+  renderPage();
   event.target.reset();
   if (client) publishMessage(message);
 });
@@ -132,4 +142,5 @@ if (user !== null) {
   const reason = await stayConnected();
   findElement("#status").textContent = reason;
   findElement("#composer").hidden = true;
+  findElement("#login").hidden = false;
 }

@@ -79,5 +79,20 @@ test("users see each message once through a killed node, an absence, a second br
 
   await assertLines(await openChat("alice"), lines);
   await alice.getByText("alice has opened the chat in another tab.").waitFor();
-  await (await openChat("a/#")).getByText("A name has 1 to 32 letters").waitFor();
+  const carol = await openChat("a/#");
+  await carol.getByText("A name has 1 to 32 letters").waitFor();
+  // This name has combining marks.
+  await carol.getByLabel("Name").fill("नमस्ते");
+  await carol.route("**/login?*", (route) => route.abort());
+  await carol.getByRole("button", { name: "Join" }).click();
+  await sendMessage(carol, "while connecting");
+  await carol.getByText("Sending: while connecting").waitFor();
+  await returnedBob.locator("#messages").evaluate((list) => {
+    list.style.height = "2rem";
+    list.scrollTop = 0;
+  });
+  await carol.unrouteAll();
+  await assertLines(returnedBob, [...lines, "नमस्ते: while connecting"]);
+  assert.equal(await returnedBob.locator("#messages").evaluate((list) => list.scrollTop), 0);
+  await carol.getByText("Sending: while connecting").waitFor({ state: "detached" });
 });

@@ -48,7 +48,7 @@ const server = createServer(async (request, response) => {
   if (FILES.has(path)) {
     const [type, file] = FILES.get(path);
     sendResponse(200, type, readFileSync(file));
-  } else if (path === "/login" && /^[\p{L}\p{N}_-]{1,32}$/u.test(user)) {
+  } else if (path === "/login" && /^[\p{L}\p{M}\p{N}_-]{1,32}$/u.test(user)) {
     const body = { token: await createToken(user), nodes: nodes.map(({ name, url }) => ({ name, url })) };
     sendResponse(200, "application/json", JSON.stringify(body));
   } else if (path === "/login") {

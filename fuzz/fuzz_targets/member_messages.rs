@@ -3,7 +3,7 @@
 
 use listcast_fuzz::{create_context, get_endpoint, iter_steps};
 use listcast_group::SubscriberId;
-use listcast_member::Member;
+use listcast_member::{AckSource, Member};
 use listcast_wire::{Time, decode};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
@@ -16,7 +16,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             0 => decode(bytes).map(|broadcast| _ = member.handle_broadcast(&context, broadcast, &mut events)),
             1 => decode(bytes).map(|request| member.submit_request(&context, token, request)),
             2 => decode(bytes).map(|(cursors, prefix)| member.subscribe(subscriber, prefix, cursors)),
-            3 => decode(bytes).map(|(group, sequence, id)| member.ack(&context, subscriber, group, sequence, id)),
+            3 => decode(bytes).map(|(group, sequence, id, token_id)| {
+                member.ack(&context, AckSource { subscriber, token_id }, group, sequence, id)
+            }),
             4 => decode(bytes).map(|timeout| member.flush_acks(&context, token, timeout, None)),
             _ => decode(bytes).map(|message| member.handle_shard_message(&context, get_endpoint(1), message)),
         };

@@ -7,4 +7,4 @@
 - **Test:** tests/retention/test_steady_readers.py, and `delivered_message_is_ignored_only_once_its_holder_has_acknowledged_a_later_delivery` in crates/member. The simulator's checker accepts any gap of messages older than the period (bug 1508), and was not extended.
 - **Cost:** Two or three hash lookups per ack and report, not measured. A group that a lagging subscriber ignores expires later, by up to twice that subscriber's lag.
 - **A first version failed** when the reader subscribed again: the estimates ended with the subscription, and the idle times jumped back. A group now keeps its estimate when it is rewound. A script showed that in two of three runs; `new_subscription_keeps_the_progress_of_the_wait_in_the_buffers_of_the_old_one` does so always.
-- **A lead:** The primary does not log this progress, so a node that goes down with a window older than the period might still cause a gap. Three runs with an orderly restart had none.
+- **Followed by** bugs 1730 and 1731.

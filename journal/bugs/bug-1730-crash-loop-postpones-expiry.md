@@ -2,5 +2,6 @@
 
 - **Found by** a tester (a model), with real nodes, as a regression of the fix of 1720.
 - **Cause:** Each rewind adds the largest lag of any subscriber to the group's progress.
-- **Fix:** **Open.** The fix of 1720 stays, because a false gap is worse than a late one. The rewind should use the lag of the former holder, and add it once for each message.
-- **Test:** An expected failure in tests/retention/test_crash_loops.py.
+- **Fix:** A group keeps only the wait in the buffers of the holder that loses it. The sessions name that holder when it ends or releases the group, and a rewind adds nothing. Adding the lag only once per message was rejected: a reader that reconnects twice before it reaches a message would get a false gap.
+- **Test:** tests/retention/test_crash_loops.py.
+- **Cost:** The end of an exclusive subscription visits the node's groups once, as its start does.

@@ -35,7 +35,6 @@ def assert_same_outcome(start_cluster, certificate, ca_file):
     assert len({error is None for error in errors.values()}) == 1, errors
 
 
-@pytest.mark.known_issue(1713)
 def test_ca_file_with_only_an_intermediate(start_cluster, tmp_path):
     root = create_certificate(tmp_path, "root")
     intermediate = issue_ca_certificate(root, "intermediate")

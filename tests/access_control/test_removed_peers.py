@@ -1,5 +1,6 @@
 """A revoked or decommissioned peer does not return to its groups."""
 
+import contextlib
 import time
 
 from harness import Stream, generate_peer_id, get_messages, wait_until
@@ -35,6 +36,19 @@ def test_forced_recovery_of_shard_returns_no_removed_peer(start_cluster):
     group = admin.get_json("/v1/groups/room")
     assert (group["member_count"], group["admins"]) == (1, [admin.peer_id])
     assert decommissioned.send_http("DELETE", "/v1/groups/room")[0] == 403
+
+
+def test_decommission_is_answered_once_the_shards_have_removed_the_peer(start_cluster):
+    """So no join through another node can overtake it. A loaded machine may exceed the wait of 2 s."""
+    admin, other_node, _ = start_cluster(3, init_arguments=["--replicas=3", "--shards=8"]).nodes
+    admin.create_group("room", [])
+    with contextlib.closing(Stream(other_node, role="operator")) as stream:
+        for peer_id in [generate_peer_id() for _ in range(10)]:
+            stream.require_result("join", group="room", peer=peer_id)
+            start_time = time.monotonic()
+            admin.call_route("POST", f"/v1/peers/{peer_id}/decommission", role="operator")
+            is_late = time.monotonic() - start_time >= 2
+            assert is_late or peer_id not in str(stream.require_result("members", group="room"))
 
 
 def test_join_that_directly_follows_a_decommission_is_kept(start_cluster):

@@ -10,7 +10,7 @@ from harness import Stream, Subscription, encode_payload, heal_network, partitio
 GROUP = "team-room"
 
 
-def call_with_revoked_token(cluster, op, **fields):
+def call_with_revoked_token(cluster, op, has_id=True, **fields):
     """Calls `op` 5.5 s after the revocation. The node is cut off from before that until 0.3 s later."""
     operator, node = cluster.member_nodes
     token = operator.run_command("token", "create", "--prefix", "team-", "--rights", "read,send")
@@ -20,19 +20,22 @@ def call_with_revoked_token(cluster, op, **fields):
     operator.run_command("token", "revoke", token)
     time.sleep(5.5)
     with contextlib.suppress(OSError):
-        stream.start_call(op, group=GROUP, **fields)
+        if has_id:
+            stream.start_call(op, group=GROUP, **fields)
+        else:
+            stream.send_requests({"op": op, "group": GROUP} | fields)
     time.sleep(0.3)
     heal_network()
     return stream
 
 
-@pytest.mark.known_issue(1813, is_intermittent=True)
-def test_revoked_token_acknowledges_nothing(start_cluster):
+@pytest.mark.parametrize("has_id", [True, False])
+def test_revoked_token_acknowledges_nothing(start_cluster, has_id):
     cluster = start_cluster(3, 2)
     operator, node = cluster.member_nodes
     operator.create_group(GROUP, [node])
     operator.save_messages([GROUP], 10)
-    with contextlib.closing(call_with_revoked_token(cluster, "ack", sequence=10)):
+    with contextlib.closing(call_with_revoked_token(cluster, "ack", has_id, sequence=10)):
         poll_until(lambda: operator.get_cursors(GROUP)[node.peer_id], 8)
     assert operator.get_json(f"/v1/groups/{GROUP}")["retained_message_count"] == 10
 

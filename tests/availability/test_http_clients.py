@@ -132,7 +132,6 @@ def test_send_whose_client_has_given_up_does_not_follow_a_later_one(node: Node, 
                 assert get_last_sequence(node) == sequence
 
 
-@pytest.mark.known_issue(1716, is_intermittent=True)
 def test_send_whose_client_gives_up_after_the_probe_does_not_follow_a_later_one(node: Node) -> None:
     """The node's probes are lost, and its kernel repeats them while the node is paused."""
     for _ in range(5):

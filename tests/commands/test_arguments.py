@@ -8,7 +8,8 @@ GROUP = "room"
 
 def test_incomplete_arguments_exit_with_2(start_cluster):
     node = start_cluster(2).nodes[0]
-    for arguments in [("group", "update", GROUP), ("group", "join", GROUP, "--history", "1d")]:
+    group_commands = [("group", "update", GROUP), ("group", "join", GROUP, "--history", "1d")]
+    for arguments in [*group_commands, ("namespace", "update", "team/")]:
         exit_code, output = node.try_command(*arguments)
         assert exit_code == 2, output
 

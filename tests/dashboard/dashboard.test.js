@@ -131,6 +131,11 @@ test("the page shows nothing without the right token", async () => {
   await page.getByText("The node refused the token.").waitFor();
   assert.ok(await page.locator("main").isHidden());
   await saveScreenshot("login");
+  await page
+    .getByLabel("API token")
+    .fill(runCommand(nodes[0], "token", "create", "--prefix=team/", "--rights=read").token);
+  await page.getByRole("button", { name: "Connect" }).click();
+  await page.locator("#health", { hasText: "monitor.token" }).waitFor();
   await page.getByLabel("API token").fill(` ${readToken(nodes[0])} `);
   await page.getByRole("button", { name: "Connect" }).click();
   await page.locator("#identity", { hasText: nodes[0].peer_id }).waitFor();

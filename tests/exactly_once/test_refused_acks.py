@@ -3,8 +3,6 @@
 import contextlib
 import time
 
-import pytest
-
 from harness import Stream, Subscription, require, wait_until
 
 GROUPS = [f"room-{index}" for index in range(4)]
@@ -29,7 +27,6 @@ def test_refused_ack_moves_no_group(start_cluster):
     assert second_worker.list_events("message", group) == []
 
 
-@pytest.mark.known_issue(1707, is_intermittent=True)
 def test_refused_acks_do_not_displace_a_valid_one(start_cluster):
     """Two acks beyond the last sequence arrive while the node waits for the group's status."""
     valid_sequence = 4

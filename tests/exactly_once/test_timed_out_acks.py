@@ -8,7 +8,6 @@ from harness.driver import get_release_driver_command
 MESSAGE_COUNT = 3
 
 
-@pytest.mark.known_issue(1707)
 @pytest.mark.parametrize("language", ["python", "typescript", "rust"])
 def test_ack_outlasts_its_timeout_and_a_crash_of_the_node(start_cluster, language):
     """The client has read the messages in a page, instead of through a subscription."""

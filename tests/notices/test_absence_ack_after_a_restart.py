@@ -22,13 +22,13 @@ def expire_membership(node, group):
     node.start()
 
 
-@pytest.mark.known_issue(1729, is_intermittent=True)
-def test_ack_of_earlier_long_absence_confirms_no_later_one(start_cluster):
+@pytest.mark.parametrize("language", ["python", "typescript", "rust"])
+def test_ack_of_earlier_long_absence_confirms_no_later_one(start_cluster, language):
     """The handler of the first notice ends only after the second outage of the node."""
     cluster = start_cluster(3)
     node = cluster.add_member(arguments=["--lease", "1s"])
     expire_membership(node, "first")
-    client = Driver(get_release_driver_command("python"), cluster.start_process)
+    client = Driver(get_release_driver_command(language), cluster.start_process)
     get_result(client.start_connect(data_directory=str(node.data_directory), acks_membership_events=False))
     client.call("subscribe")
     notice = client.receive_event(20)

@@ -35,7 +35,6 @@ def node(start_cluster):
     return node
 
 
-@pytest.mark.known_issue(1730, is_intermittent=True)
 def test_message_expires_beside_a_service_that_acknowledges_in_batches(node):
     """The worker never acknowledges. Another service acknowledges once a second."""
     node.create_group("chat", [node])

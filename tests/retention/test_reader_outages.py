@@ -3,15 +3,12 @@
 import contextlib
 import time
 
-import pytest
-
 from harness import Subscription, wait_until
 
 RETENTION_S = 6
 HANDLER_DURATION_S = 0.04
 
 
-@pytest.mark.known_issue(1731, is_intermittent=True)
 def test_steady_reader_gets_no_gap(start_cluster):
     (node,) = start_cluster(1, 1, init_arguments=["--replicas=1", "--shards=1"]).member_nodes
     for group in ("bulk", "orders"):

@@ -1,13 +1,11 @@
-"""A replaced subscriber cannot displace its successor, also before its package is upgraded."""
+"""A package whose reconnect the node cannot order gets an error, instead of displacing its successor."""
 
 import contextlib
 import functools
 import subprocess
 import sys
 
-import pytest
-
-from harness import REPOSITORY, TIMEOUT, Driver, Proxy, get_result, wait_until
+from harness import REPOSITORY, TIMEOUT, Driver, Proxy, get_result
 
 RELEASE_0_4_COMMIT = "e8586bd"
 
@@ -20,8 +18,7 @@ def connect_earlier_client(source_directory, node, proxy):
     return driver
 
 
-@pytest.mark.known_issue(1709)
-def test_successor_outlasts_restart_of_its_node(start_cluster, tmp_path):
+def test_replaced_subscriber_of_earlier_package_does_not_resume(start_cluster, tmp_path):
     archive = subprocess.check_output(["git", "archive", RELEASE_0_4_COMMIT, "sdk/python"], cwd=REPOSITORY)
     subprocess.run(["tar", "-x", "-C", tmp_path], input=archive, check=True)
     cluster = start_cluster(3, 1)
@@ -30,18 +27,17 @@ def test_successor_outlasts_restart_of_its_node(start_cluster, tmp_path):
     with contextlib.closing(Proxy(node)) as first_proxy, contextlib.closing(Proxy(node)) as successor_proxy:
         first = connect_earlier_client(tmp_path, node, first_proxy)
         first.call("subscribe")
+        first.call("receive", count=1)
         first_proxy.is_accepting = False
         first_proxy.disconnect()
         successor = connect_earlier_client(tmp_path, node, successor_proxy)
         successor.call("subscribe", takeover=True)
-        successor.call("receive", count=1)
 
         # After the restart, the replaced subscriber reconnects first.
         successor_proxy.is_accepting = False
         cluster.restart_nodes([node])
         first_proxy.is_accepting = True
-        wait_until(lambda: node.get_metric("stream_subscribers") == 1, "the first subscriber's return")
-        successor_proxy.is_accepting = True
         node.save_message("room")
-        answer = successor.start_call("receive", count=1).result(TIMEOUT)
-    assert "result" in answer, f"the replaced subscriber has displaced its successor: {answer}"
+        answer = first.start_call("receive", count=1).result(TIMEOUT)
+        assert answer.get("error", {}).get("code") == "invalid_request" and "resume" in str(answer), answer
+        assert node.get_metric("stream_subscribers") == 0

@@ -43,6 +43,8 @@ export async function fetchPeers() {
   return { peers: [...peers.values()], sites: pages[1].sites, downCount, isComplete: pages[1].next_after === null };
 }
 
+const formatCount = (count, singular, plural) => `${count} ${count === 1 ? singular : plural}`;
+
 function describeTolerance({ tolerated_host_loss_count, critical_sites, live_peers_by_site }) {
   const sites = Object.keys(live_peers_by_site).filter((site) => !critical_sites.includes(site));
   const siteText = !sites.length
@@ -50,7 +52,7 @@ function describeTolerance({ tolerated_host_loss_count, critical_sites, live_pee
     : critical_sites.length
       ? `or one of the sites ${sites.join(", ")}, but not ${critical_sites.join(" or ")}`
       : "or any one site";
-  return `it can lose ${tolerated_host_loss_count} more hosts, ${siteText}`;
+  return `it can lose ${formatCount(tolerated_host_loss_count, "more host", "more hosts")}, ${siteText}`;
 }
 
 /** Returns the class and the text that summarize `cluster`. */
@@ -58,15 +60,18 @@ export function summarizeCluster(cluster, hasDownPeers) {
   const formatPeer = ({ peer_id, host, address }) => `${shortenPeerId(peer_id)} (${host || address || "unknown host"})`;
   const failures = [
     cluster.outage && `the controllers have no leader: ${cluster.outage.reason}`,
-    cluster.unavailable_shard_count && `${cluster.unavailable_shard_count} shards are unavailable`,
+    cluster.unavailable_shard_count &&
+      `${formatCount(cluster.unavailable_shard_count, "shard is", "shards are")} unavailable`,
     cluster.awaited_peers.length && `waiting for ${cluster.awaited_peers.map(formatPeer).join(", ")}`,
     cluster.storage_full_peers.length &&
       `storage is full on ${cluster.storage_full_peers.map(shortenPeerId).join(", ")}`,
   ].filter(Boolean);
   const tolerance = describeTolerance(cluster);
   if (failures.length) return ["bad", `Failing: ${[...failures, tolerance].join("; ")}`];
-  if (cluster.under_replicated_shard_count)
-    return ["warning", `Degraded: ${cluster.under_replicated_shard_count} shards lack replicas; ${tolerance}`];
+  if (cluster.under_replicated_shard_count) {
+    const subject = formatCount(cluster.under_replicated_shard_count, "shard lacks", "shards lack");
+    return ["warning", `Degraded: ${subject} replicas; ${tolerance}`];
+  }
   return hasDownPeers ? ["warning", `Storage is healthy: ${tolerance}`] : ["good", `Healthy: ${tolerance}`];
 }
 

@@ -45,6 +45,8 @@ function renderPage() {
     for (const selector of ["#health", ...panels.keys()]) replaceContent(selector);
     return;
   }
+  // A team's token reads no cluster status, so the page offers to replace it.
+  document.querySelector("#login").hidden = cluster.error?.code !== "forbidden";
   const downCount = peerList.currentValue?.downCount ?? "0";
   // This includes the peers that the directory has removed after ten minutes.
   const absentCount = cluster.currentValue?.absent_peer_count ?? 0;

@@ -1,18 +1,17 @@
 //! Accepts HTTP connections, and limits those that have shown no token in number and in time.
 
-use crate::presence::{ClientPresence, MAX_PROBE_COUNT, Presence, ProbedSocket};
+use crate::presence::{ClientPresence, ProbedSocket};
 use crate::{limits::Limits, state::ApiState, transport::Transport};
 use axum::{Extension, Router};
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use listcast_auth::Role;
-use listcast_connection::{ClientProbe, Identity, is_change};
+use listcast_connection::{Identity, Presence, is_change};
 use listcast_group::{ErrorCode, OperationError, Request, Response};
 use listcast_node::Node;
 use listcast_tls::TlsAcceptor;
 use listcast_unix_socket::UnixStream;
 use socket2::{SockRef, TcpKeepalive};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::{collections::VecDeque, io, pin::pin, time::Duration};
 use tokio::net::{TcpListener, TcpStream, UnixListener};
@@ -83,42 +82,21 @@ impl HttpConnection {
         identity: Identity,
         request: Request,
     ) -> Result<Response, OperationError> {
+        let state = self.0.clone();
         if !is_change(&request) {
-            let state = self.0.clone();
-            return node.submit_for_client(identity, request, Arc::new(move || state.strong_count() == 0)).await;
+            let check_presence = move || if state.strong_count() == 0 { Presence::Gone } else { Presence::Present };
+            return node.submit_for_client(identity, request, Arc::new(check_presence)).await;
         }
-        // The client may close its sending side between the probe and the start. The refusal then needs another probe.
-        for _ in 1..MAX_PROBE_COUNT {
-            let is_unknown = Arc::new(AtomicBool::new(false));
-            let result = self.submit_change(node, identity.clone(), request.clone(), is_unknown.clone()).await;
-            if !is_unknown.load(Ordering::Relaxed) {
-                return result;
-            }
-        }
-        self.submit_change(node, identity, request, Arc::default()).await
-    }
-
-    /// Sets `is_unknown` if the change is refused although the client may be present.
-    async fn submit_change(
-        &self,
-        node: &Node,
-        identity: Identity,
-        request: Request,
-        is_unknown: Arc<AtomicBool>,
-    ) -> Result<Response, OperationError> {
         if let Some(state) = self.0.upgrade() {
             timeout(request.timeout, state.presence.refresh_state()).await.map_err(|_| {
                 let message = "the client's machine did not answer within the timeout";
                 OperationError::refused(ErrorCode::Unavailable, message)
             })?;
         }
-        let state = self.0.clone();
-        let is_client_gone: ClientProbe = Arc::new(move || {
-            let presence = state.upgrade().map_or(Presence::Gone, |state| state.presence.check_presence());
-            is_unknown.store(presence == Presence::Unknown, Ordering::Relaxed);
-            presence != Presence::Present
-        });
-        node.submit_for_client(identity, request, is_client_gone).await
+        let probe_end = OnceLock::new();
+        let check_presence =
+            move || state.upgrade().map_or(Presence::Gone, |state| state.presence.check_presence(&probe_end));
+        node.submit_for_client(identity, request, Arc::new(check_presence)).await
     }
 }
 

@@ -5,14 +5,14 @@
 //! acknowledges them, or answers with a reset if the socket is closed.
 //!
 //! That also tells a client that has closed only its sending side from one that has gone. Its later close sends nothing,
-//! so only a recent acknowledgment counts.
+//! so the dispatcher writes that probe itself, and holds the change until the acknowledgment.
 
 use crate::transport::{AsyncStream, Transport};
-use listcast_connection::MAX_INPUT_GAP;
+use listcast_connection::{MAX_INPUT_GAP, Presence};
 use listcast_node::{count_unacknowledged_bytes, had_slow_handshake, measure_input_ages};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::io::{self, IoSlice};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::task::{Context, Poll};
 use std::{os::fd::OwnedFd, pin::Pin, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -21,25 +21,14 @@ use tokio::time::{Instant, sleep};
 const RESPONSE_PREFIX: &[u8] = b"HTTP/1.";
 /// Each byte is a segment, because Linux delays the acknowledgment of a single small one by 40 ms.
 const PROBE_BYTES: usize = 2;
-/// The probes that fit [`RESPONSE_PREFIX`]. They leave one byte to [`ClientPresence::wait_for_reset`].
-pub(crate) const MAX_PROBE_COUNT: usize = (RESPONSE_PREFIX.len() - 1) / PROBE_BYTES;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const RESET_POLL_INTERVAL: Duration = Duration::from_millis(250);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Presence {
-    Present,
-    /// The input has ended, and the client's machine has not acknowledged a probe recently.
-    Unknown,
-    Gone,
-}
 
 /// What is known of the end of the client's input.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum InputEnd {
-    /// It has followed the request at once, and no probe was written since.
-    Unprobed,
-    Probed,
+    /// It has followed the request at once.
+    Prompt,
     /// The client has waited first, so it has given up. A TCP proxy forwards a close like this, and answers probes.
     Late,
 }
@@ -81,38 +70,60 @@ impl ClientPresence {
         Self { socket, output: Mutex::new(output) }
     }
 
-    pub fn check_presence(&self) -> Presence {
-        let flags = self.poll_flags();
-        if flags.intersects(PollFlags::HUP | PollFlags::ERR) {
-            return Presence::Gone;
-        }
-        let Some((input_end, ack_age)) = self.record_input_end(flags) else { return Presence::Present };
-        match (input_end, count_unacknowledged_bytes(&self.socket)) {
-            (InputEnd::Late, _) => Presence::Gone,
-            (_, None) => Presence::Present,
-            (InputEnd::Probed, Some(0)) if ack_age < MAX_INPUT_GAP => Presence::Present,
-            (InputEnd::Probed | InputEnd::Unprobed, Some(_)) => Presence::Unknown,
+    /// If the input has ended, the first call of a change writes a probe, and keeps its end in `probe_end`.
+    pub fn check_presence(&self, probe_end: &OnceLock<usize>) -> Presence {
+        match self.poll_presence() {
+            Presence::Unknown if self.advance_probe(*probe_end.get_or_init(|| self.get_probe_end())) => {
+                Presence::Present
+            }
+            presence => presence,
         }
     }
 
-    /// Returns how the input has ended, and the age of the client's last segment. It must precede each write, because the
-    /// acknowledgment of that write replaces the kernel's timestamp of the end.
-    fn record_input_end(&self, flags: PollFlags) -> Option<(InputEnd, Duration)> {
+    fn poll_presence(&self) -> Presence {
+        let flags = self.poll_flags();
+        match self.record_input_end(flags) {
+            _ if flags.intersects(PollFlags::HUP | PollFlags::ERR) => Presence::Gone,
+            Some(InputEnd::Late) => Presence::Gone,
+            Some(InputEnd::Prompt) if count_unacknowledged_bytes(&self.socket).is_some() => Presence::Unknown,
+            _ => Presence::Present,
+        }
+    }
+
+    fn get_probe_end(&self) -> usize {
+        self.lock_output().early_byte_count + PROBE_BYTES
+    }
+
+    /// Writes [`RESPONSE_PREFIX`] up to `byte_count`, and returns whether the client's machine has acknowledged that. A
+    /// reset also empties the socket's queue.
+    fn advance_probe(&self, byte_count: usize) -> bool {
+        self.write_prefix(byte_count)
+            && count_unacknowledged_bytes(&self.socket).is_none_or(|count| count == 0)
+            && !self.poll_flags().intersects(PollFlags::HUP | PollFlags::ERR)
+    }
+
+    /// Returns how the input has ended. It must precede each write, because the acknowledgment of that write replaces the
+    /// kernel's timestamp of the end.
+    fn record_input_end(&self, flags: PollFlags) -> Option<InputEnd> {
         // A Unix socket has no ages, and reports a full close by itself.
         let [data_age, ack_age, _] = flags.contains(PollFlags::RDHUP).then(|| measure_input_ages(&self.socket))??;
         let mut output = self.lock_output();
         // A TLS client announces its close with data, so the ages cannot show that it has waited.
         let is_tls = matches!(output.transport, Some(Transport::Tls(_)));
-        let input_end = if is_tls || data_age >= ack_age + MAX_INPUT_GAP { InputEnd::Late } else { InputEnd::Unprobed };
-        Some((*output.input_end.get_or_insert(input_end), ack_age))
+        let input_end = if is_tls || data_age >= ack_age + MAX_INPUT_GAP { InputEnd::Late } else { InputEnd::Prompt };
+        Some(*output.input_end.get_or_insert(input_end))
     }
 
     /// Returns once [`Self::check_presence`] shows a close that has preceded this call.
     pub async fn refresh_state(&self) {
-        let mut has_gap = !self.lock_output().is_recent();
-        while (self.check_presence() == Presence::Unknown || has_gap) && self.run_probe().await {
-            has_gap = false;
+        if self.lock_output().is_recent() || count_unacknowledged_bytes(&self.socket).is_none() {
+            return;
         }
+        let (probe_end, start_time) = (self.get_probe_end(), Instant::now());
+        while self.poll_presence() != Presence::Gone && !self.advance_probe(probe_end) {
+            sleep(MIN_POLL_INTERVAL.max(start_time.elapsed() / 8)).await;
+        }
+        self.lock_output().write_time = Some(Instant::now());
     }
 
     /// Returns when the client has closed its socket, and not only its sending side.
@@ -130,30 +141,6 @@ impl ClientPresence {
                 has_written = self.write_prefix(byte_count);
             }
         }
-    }
-
-    /// Waits for the answer to a probe. Returns false if the socket needs none, or [`RESPONSE_PREFIX`] is used up.
-    async fn run_probe(&self) -> bool {
-        let (byte_count, input_end) = {
-            let output = self.lock_output();
-            (output.early_byte_count + PROBE_BYTES, output.input_end)
-        };
-        if byte_count >= RESPONSE_PREFIX.len() || count_unacknowledged_bytes(&self.socket).is_none() {
-            return false;
-        }
-        let start_time = Instant::now();
-        while !(self.check_presence() == Presence::Gone
-            || (self.write_prefix(byte_count)
-                && count_unacknowledged_bytes(&self.socket).is_none_or(|count| count == 0)))
-        {
-            sleep(MIN_POLL_INTERVAL.max(start_time.elapsed() / 8)).await;
-        }
-        let mut output = self.lock_output();
-        output.write_time = Some(Instant::now());
-        if input_end == Some(InputEnd::Unprobed) {
-            output.input_end = Some(InputEnd::Probed);
-        }
-        true
     }
 
     /// Returns whether `byte_count` bytes of [`RESPONSE_PREFIX`] are written, or all of it.

@@ -9,6 +9,16 @@ pub fn generate_cluster_token(id: u64) -> (String, [u8; 32]) {
     (token, stored_key)
 }
 
+/// Returns the hash of the key that the cluster stores of `token`, in hex. It names the token, and proves nothing.
+pub fn compute_token_fingerprint(token: &str) -> String {
+    compute_key_fingerprint(&hash_bytes(&hash_bytes(token.as_bytes())))
+}
+
+/// Returns [`compute_token_fingerprint`] of the token that has `stored_key`.
+pub fn compute_key_fingerprint(stored_key: &[u8; 32]) -> String {
+    hex::encode(hash_bytes(stored_key))
+}
+
 /// Returns the ID of `token`, if it is a cluster's.
 pub fn parse_token_id(token: &str) -> Option<u64> {
     token.strip_prefix(CLUSTER_TOKEN_PREFIX)?.split_once('_')?.0.parse().ok()

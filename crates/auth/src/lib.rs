@@ -25,5 +25,8 @@ mod role;
 
 pub use authenticator::{Authenticator, Grant, create_unauthorized_error};
 pub use challenge::{CHALLENGE_HEADER, ChallengeAnswer, PROOF_HEADER};
-pub use cluster_token::{derive_scoped_id, find_claimed_token_id, generate_cluster_token, parse_token_id};
+pub use cluster_token::{
+    compute_key_fingerprint, compute_token_fingerprint, derive_scoped_id, find_claimed_token_id,
+    generate_cluster_token, parse_token_id,
+};
 pub use role::{Role, Tokens};

@@ -13,6 +13,39 @@ pub(crate) struct AckTable {
     /// The number of times that an ack has risen, and that number at the start of the last successful flush.
     pub version: u64,
     pub saved_version: u64,
+    pub absences: AbsenceCounts,
+}
+
+/// Counts the unacknowledged `long_absence` events. An ack names none, so a node that has restarted would take the ack of an
+/// obsolete one, which is from before that, for the ack of its own.
+#[derive(Default)]
+pub(crate) struct AbsenceCounts {
+    current_count: usize,
+    obsolete_count: usize,
+    /// The obsolete ones that the subscription has yet to return.
+    pub buffered_obsolete_count: usize,
+}
+
+impl AbsenceCounts {
+    pub fn handle_restart(&mut self, buffered_count: usize) {
+        self.obsolete_count += std::mem::take(&mut self.current_count);
+        self.buffered_obsolete_count = buffered_count;
+    }
+
+    pub fn record_event(&mut self) {
+        match self.buffered_obsolete_count.checked_sub(1) {
+            Some(count) => (self.buffered_obsolete_count, self.obsolete_count) = (count, self.obsolete_count + 1),
+            None => self.current_count += 1,
+        }
+    }
+
+    /// Takes the ack of the oldest event, and returns whether the node must get it.
+    pub fn record_ack(&mut self) -> bool {
+        let is_current = self.obsolete_count == 0 && self.current_count > 0;
+        self.obsolete_count = self.obsolete_count.saturating_sub(1);
+        self.current_count -= usize::from(is_current);
+        is_current
+    }
 }
 
 impl AckTable {

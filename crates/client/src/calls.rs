@@ -29,6 +29,8 @@ pub(crate) type CallResult = Result<Reply, OperationError>;
 /// The calls by ID. IDs grow in call order, and are also the session's counters.
 pub(crate) struct CallTable {
     pub clock: NodeClock,
+    /// The acks that have ended with an unknown outcome, until the caller takes them.
+    pub unresolved_acks: Vec<(GroupName, Sequence)>,
     calls: BTreeMap<u64, Call>,
     deadlines: BTreeSet<(Instant, u64)>,
     /// The calls below this ID have been written to the current connection.
@@ -59,6 +61,7 @@ impl CallTable {
         let (calls, deadlines) = Default::default();
         Self {
             clock: NodeClock::default(),
+            unresolved_acks: Vec::new(),
             calls,
             deadlines,
             next_unsent_id: 0,
@@ -234,6 +237,13 @@ impl CallTable {
             // earlier attempts first, or would have been the same for every attempt.
             error.outcome = Outcome::Unknown;
         }
+        self.finish_call(call, result);
+    }
+
+    fn finish_call(&mut self, call: Call, result: CallResult) {
+        if result.as_ref().is_err_and(|error| error.outcome == Outcome::Unknown) {
+            self.unresolved_acks.extend(get_ack_position(&call.command));
+        }
         // The caller may have dropped its future.
         let _ = call.result_sender.send(result);
     }
@@ -246,7 +256,7 @@ impl CallTable {
         {
             let outcome =
                 if call.attempt_count > 0 && has_effect(&call.command) { Outcome::Unknown } else { Outcome::Refused };
-            let _ = call.result_sender.send(Err(OperationError { outcome, ..refusal.clone() }));
+            self.finish_call(call, Err(OperationError { outcome, ..refusal.clone() }));
         }
     }
 

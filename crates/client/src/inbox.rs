@@ -62,6 +62,10 @@ impl Inbox {
         !self.events.is_empty()
     }
 
+    pub fn count_absences(&self) -> usize {
+        self.events.iter().filter(|item| matches!(item, InboxItem::Event(Event::LongAbsence))).count()
+    }
+
     pub fn has_commands(&self) -> bool {
         match self.phase {
             Phase::Unsent => true,
@@ -181,7 +185,10 @@ fn get_transient_size(event: &Event) -> u64 {
 /// Returns false for an event that the subscription has returned already, and removes such sequences from a gap. After a
 /// reconnect, a shared subscription resumes behind the acks.
 fn record_event(acks: &mut AckTable, event: &mut Event) -> bool {
-    let Some(group) = event.group() else { return true };
+    let Some(group) = event.group() else {
+        acks.absences.record_event();
+        return true;
+    };
     let progress = acks.get_progress(group);
     let cursor = progress.cursor.unwrap_or(0);
     match *event {

@@ -39,6 +39,7 @@ impl<S: Stream> Dispatcher<S> {
     ) -> bool {
         if let Command::Request { request, .. } = &mut command {
             request.source = id;
+            self.poll_held_changes(peer, now, &request.group);
         }
         let result = match command {
             Command::Request { .. }

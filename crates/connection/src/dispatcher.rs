@@ -133,6 +133,7 @@ impl<S: Stream> Dispatcher<S> {
             self.check_connections(peer, now);
         }
         self.cancel_abandoned_waits(peer, now);
+        self.poll_due_changes(peer, now);
         self.sessions.prepare_flush(peer, now, &mut self.clients);
         self.report_lost_acks();
         peer.flush(now, self);
@@ -175,6 +176,7 @@ impl<S: Stream> Dispatcher<S> {
         [self.resume_time, self.check_time, self.sessions.poll_timeout(&self.clients), self.requests.wait_check_time]
             .into_iter()
             .flatten()
+            .chain(self.requests.held_changes.poll_times.get_earliest())
             .min()
     }
 

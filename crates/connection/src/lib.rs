@@ -18,6 +18,7 @@ mod commands;
 mod connection;
 mod dispatcher;
 mod excess;
+mod held_changes;
 mod local;
 mod order;
 mod reader;
@@ -31,7 +32,7 @@ mod writer;
 pub use clients::EventQueue;
 pub use dispatcher::Dispatcher;
 pub use listcast_session::{AbsenceDetector, Ack, AckTable, CaughtUpMark, HandoverRecord, Identity, TokenGrant};
-pub use order::MAX_INPUT_GAP;
+pub use order::{MAX_INPUT_GAP, Presence};
 pub use requests::{create_interrupted_error, is_change, reject_request};
 
 use documented::DocumentedFields;
@@ -49,8 +50,8 @@ pub type Callback = Box<dyn FnOnce(CommandResult) + Send + Sync>;
 /// Receives the kind, the duration and the outcome of each request of a connection.
 pub type RequestObserver = Box<dyn Fn(OperationKind, Duration, Result<(), &OperationError>) + Send + Sync>;
 
-/// Returns whether the client of a request that did not come through a [`Stream`] has closed its connection.
-pub type ClientProbe = Arc<dyn Fn() -> bool + Send + Sync>;
+/// Returns whether the client of a request that did not come through a [`Stream`] still waits. It may write a probe.
+pub type ClientProbe = Arc<dyn Fn() -> Presence + Send + Sync>;
 
 /// What the operating system knows of a stream, whatever has been read from it.
 #[derive(Clone, Copy, Debug, Default)]

@@ -1,6 +1,7 @@
 //! The commands of the embedded application and of HTTP clients, whose results go to callbacks.
 
-use crate::requests::{LOCAL_ID, Recipient, create_client_gone_error, is_change, is_wait, reject_request};
+use crate::held_changes::HeldChange;
+use crate::requests::{LOCAL_ID, Recipient, is_change, is_wait};
 use crate::{Callback, ClientProbe, ConnectionId, Dispatcher, EventQueue, Identity, Stream};
 use listcast_auth::Role;
 use listcast_frames::{Command, Subscribe};
@@ -40,7 +41,7 @@ impl<S: Stream> Dispatcher<S> {
         None
     }
 
-    fn start_local_request(
+    pub(crate) fn start_local_request(
         &mut self,
         peer: &mut Peer,
         now: Time,
@@ -60,6 +61,7 @@ impl<S: Stream> Dispatcher<S> {
     /// Starts an embedded application's request.
     pub fn submit_locally(&mut self, peer: &mut Peer, now: Time, request: Request, callback: Callback) {
         let role = if request.is_operator { Role::Operator } else { Role::Application };
+        self.poll_held_changes(peer, now, &request.group);
         self.start_local_request(peer, now, &role.into(), request, callback);
     }
 
@@ -72,14 +74,16 @@ impl<S: Stream> Dispatcher<S> {
         identity: &Identity,
         request: Request,
         callback: Callback,
-        is_client_gone: ClientProbe,
+        check_presence: ClientProbe,
     ) {
-        if is_change(&request) && is_client_gone() {
-            return callback(Err(reject_request(&request, create_client_gone_error())));
+        if is_change(&request) {
+            self.poll_held_changes(peer, now, &request.group);
+            let change = HeldChange { identity: identity.clone(), request, callback, check_presence, start_time: now };
+            return self.try_start_change(peer, now, change);
         }
         let is_wait = is_wait(&request);
         if let Some(token) = self.start_local_request(peer, now, identity, request, callback).filter(|_| is_wait) {
-            self.requests.watch_wait(now, token, is_client_gone);
+            self.requests.watch_wait(now, token, check_presence);
         }
     }
 

@@ -20,7 +20,7 @@ const MAX_SILENCE: Duration = Duration::from_millis(250);
 /// Input that follows a longer gap may be a retransmission. It is half of TCP's shortest retransmission timeout in Linux.
 pub const MAX_INPUT_GAP: Duration = Duration::from_millis(100);
 /// No event reports an acknowledgment. The interval grows with the wait.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+pub(crate) const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Numbers the changes that reach the peer.
 #[derive(Default)]
@@ -80,9 +80,14 @@ impl PresenceCheck {
     }
 }
 
-pub(crate) enum Presence {
+/// Whether a client still waits for its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    /// It does.
     Present,
+    /// Its machine has yet to answer a probe.
     Unknown,
+    /// It has closed its connection.
     Gone,
 }
 

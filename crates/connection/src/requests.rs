@@ -1,6 +1,7 @@
 //! The one table of commands in flight, and the return of their results.
 
-use crate::order::ChangeLog;
+use crate::held_changes::HeldChanges;
+use crate::order::{ChangeLog, Presence};
 use crate::window::Target;
 use crate::writer::CommandId;
 use crate::{Callback, ClientProbe, CommandResult, ConnectionId, Dispatcher, RequestObserver, Stream};
@@ -47,6 +48,7 @@ pub(crate) struct Requests {
     pub success_times: FxHashMap<Target, Time>,
     observer: Option<RequestObserver>,
     pub changes: ChangeLog,
+    pub held_changes: HeldChanges,
     /// The number of unanswered requests for the summary of each group, by its hash.
     pub show_counts: FxHashMap<u64, usize>,
     /// The waits for receipts of HTTP clients, and those whose connection has ended, by token.
@@ -56,9 +58,9 @@ pub(crate) struct Requests {
 }
 
 impl Requests {
-    /// Ends the wait for receipts `token` once `is_client_gone` returns true.
-    pub fn watch_wait(&mut self, now: Time, token: u64, is_client_gone: ClientProbe) {
-        self.probed_waits.insert(token, is_client_gone);
+    /// Ends the wait for receipts `token` once its client has gone.
+    pub fn watch_wait(&mut self, now: Time, token: u64, check_presence: ClientProbe) {
+        self.probed_waits.insert(token, check_presence);
         self.wait_check_time.get_or_insert(now + WAIT_CHECK_INTERVAL);
     }
 
@@ -82,7 +84,9 @@ impl<S: Stream> Dispatcher<S> {
         }
         let Requests { recipients, probed_waits, abandoned_waits, wait_check_time, .. } = &mut self.requests;
         probed_waits.retain(|token, _| recipients.contains_key(token));
-        abandoned_waits.extend(probed_waits.extract_if(|_, is_client_gone| is_client_gone()).map(|(token, _)| token));
+        abandoned_waits.extend(
+            probed_waits.extract_if(|_, check_presence| check_presence() == Presence::Gone).map(|(token, _)| token),
+        );
         *wait_check_time = (!probed_waits.is_empty()).then(|| now + WAIT_CHECK_INTERVAL);
         for token in std::mem::take(abandoned_waits) {
             peer.cancel_query(token);
@@ -205,6 +209,7 @@ impl<S: Stream> Dispatcher<S> {
     }
 
     pub(crate) fn interrupt_requests(&mut self, now: Time) {
+        self.requests.held_changes.refuse_all();
         let can_retry = |_: &u64, recipient: &mut Recipient| matches!(recipient, Recipient::Connection(_, call) if call.has_session);
         for (token, recipient) in self.requests.recipients.extract_if(can_retry).collect::<Vec<_>>() {
             if let Recipient::Connection(_, call) = recipient {

@@ -196,7 +196,7 @@ pub struct MalformedCommand<Id> {
     pub id: Id,
     /// The cause.
     pub error: OperationError,
-    /// Whether it was a [`Command::Cursors`], without which the next subscription must not start.
+    /// Whether it may have been a [`Command::Cursors`] or another part of a `subscribe`, without which the next subscription must not start.
     pub is_cursor_page: bool,
 }
 

@@ -126,7 +126,7 @@ pub struct Fetch {
 }
 
 /// The answer to a [`Fetch`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FetchAnswer {
     /// The ID of the fetch.
     pub id: u64,
@@ -138,7 +138,11 @@ pub struct FetchAnswer {
     pub lost_range: Option<(Sequence, Sequence)>,
     /// The other members that lack `batch`, to which the receiver multicasts it as a [`Broadcast::Repair`].
     pub other_readers: Option<DestinationSet>,
+    /// If the fetch needs a commit, the same as [`crate::transient::ConfirmedMembers::tenancy`].
+    pub tenancy: Option<(u64, listcast_wire::DirectoryVersion)>,
 }
+
+listcast_wire::implement_extended_serde!(FetchAnswer { id, status, batch, lost_range, [other_readers + tenancy] });
 
 /// All messages after `after` and up to `through`. Skipped sequences and replaced values are absent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

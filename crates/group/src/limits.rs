@@ -61,6 +61,11 @@ fn check_settings(settings: GroupSettings) -> Result<(), OperationError> {
     check_range("history_ms", settings.history_ms, 0..=MAX_PERIOD_MS)
 }
 
+/// Fails unless `retention` is within the limits of a group's period, which the cluster's shares.
+pub fn validate_retention(retention: std::time::Duration) -> Result<(), OperationError> {
+    check_range("retention_ms", retention.as_millis(), MIN_RETENTION_MS.into()..=MAX_PERIOD_MS.into())
+}
+
 fn check_payload(payload: &[u8], max_payload_bytes: u32) -> Result<(), OperationError> {
     check_range("the payload length", payload.len(), 0..=max_payload_bytes as usize)
         .map_err(|error| OperationError { code: ErrorCode::PayloadTooLarge, ..error })

@@ -82,6 +82,8 @@ pub enum GroupOrder {
     Backlog,
     /// The most sends per second first. The rate is measured while the request waits, for about a second.
     Rate,
+    /// The most bytes of owed messages first. Until protocol version 6 is active, it equals [`Self::Backlog`].
+    Owed,
 }
 
 /// Selects one page of the cluster's groups.
@@ -105,7 +107,7 @@ impl Default for GroupQuery {
     }
 }
 
-/// Ascends in a [`GroupOrder`]: the backlog or rate, if that is the order, and then the name.
+/// Ascends in a [`GroupOrder`]: the backlog, owed bytes or rate, if that is the order, and then the name.
 pub type GroupSortKey<'a> = (std::cmp::Reverse<u64>, &'a str);
 
 impl GroupQuery {

@@ -207,7 +207,7 @@ pub struct Receipts {
 }
 
 /// A group in a list.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupSummary {
     /// Its name.
     pub name: GroupName,
@@ -223,11 +223,18 @@ pub struct GroupSummary {
     pub history_bytes: u64,
     /// The size of the name's idempotency keys, which count toward its share of the disk.
     pub idempotency_key_bytes: u64,
-    /// Whether the group is deleted, and retains messages or idempotency keys. Only [`GroupOrder::Backlog`] lists those.
+    /// Whether the group is deleted, and retains messages or idempotency keys. Only the orders by backlog and by owed bytes list those.
     pub is_deleted: bool,
     /// The sends per second, rounded up. Only [`GroupOrder::Rate`] measures it.
     pub send_rate: Option<u64>,
+    /// The part of `retained_bytes` that some member is owed. Only [`GroupOrder::Owed`] computes it.
+    pub owed_bytes: Option<u64>,
 }
+
+listcast_wire::implement_extended_serde!(GroupSummary {
+    name, member_count, last_sequence, retained_message_count, retained_bytes, history_bytes, idempotency_key_bytes,
+    is_deleted, [send_rate + owed_bytes]
+});
 
 impl GroupSummary {
     /// Returns what counts toward the name's share of the disk: its messages and idempotency keys.
@@ -240,6 +247,7 @@ impl GroupSummary {
         let value = match order {
             GroupOrder::Name => 0,
             GroupOrder::Backlog => self.get_stored_bytes(),
+            GroupOrder::Owed => self.owed_bytes.unwrap_or(0),
             GroupOrder::Rate => self.send_rate.unwrap_or(0),
         };
         (Reverse(value), self.name.as_str())

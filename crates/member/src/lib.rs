@@ -15,6 +15,6 @@ mod member;
 mod outbox;
 mod queries;
 
-pub use inbox::{AbsenceState, BlockId, MemorySpool, Notice, Spool};
+pub use inbox::{AbsenceState, AckSource, BlockId, MemorySpool, Notice, Spool, UnsavedAck};
 pub use member::{Member, MemberStatistics};
 pub use outbox::MemberOutput;

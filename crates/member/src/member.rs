@@ -1,7 +1,7 @@
 //! The member state machine's inputs and outputs.
 
 use crate::calls::Calls;
-use crate::inbox::{AbsenceState, Inbox, Notice, Spool};
+use crate::inbox::{AbsenceState, AckSource, Inbox, Notice, Spool, UnsavedAck};
 use crate::outbox::{MemberOutput, Outbox};
 use crate::queries::Queries;
 use documented::DocumentedFields;
@@ -11,8 +11,8 @@ use listcast_group::edge::EDGE_ID_FLAG;
 use listcast_group::protocol::{ToMember, ToShard};
 use listcast_group::transient::MemberAnswer;
 use listcast_group::{
-    ErrorCode, EventId, EventSink, GroupName, Operation, OperationError, Request, Response, Sequence, SessionId,
-    SubscriberId,
+    ErrorCode, EventId, EventSink, GroupName, GroupOrder, Operation, OperationError, Request, Response, Sequence,
+    SessionId, SubscriberId,
 };
 use listcast_wire::{DestinationSet, DirectoryVersion, Endpoint, Lane, Time};
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,15 @@ pub struct Member {
     destination_results: VecDeque<(u64, Result<DestinationSet, OperationError>)>,
 }
 
+/// Returns the version of a primary's directory, if its `tenancy` has a change that the local directory lacks.
+pub(crate) fn find_tenancy_version(
+    context: &Context,
+    tenancy: Option<(u64, DirectoryVersion)>,
+) -> Option<DirectoryVersion> {
+    let (revision, version) = tenancy?;
+    (revision > context.directory.tenancy().revision() && version > context.directory.version()).then_some(version)
+}
+
 impl Member {
     /// Creates a member that knows no group.
     pub fn new(random_seed: u64) -> Self {
@@ -91,11 +100,16 @@ impl Member {
 
     /// Starts an operation. [`Member::poll_completion`] returns its result with `token`, within its timeout.
     /// `token` must differ from that of every unresolved operation.
-    pub fn submit_request(&mut self, context: &Context, token: u64, request: Request) {
+    pub fn submit_request(&mut self, context: &Context, token: u64, mut request: Request) {
         self.outbox.statistics.call_count += 1;
+        if let Operation::ListGroups(query) = &mut request.operation
+            && query.order == GroupOrder::Owed
+            && !context.directory.is_version_6_active()
+        {
+            query.order = GroupOrder::Backlog;
+        }
         if let Operation::Ack { sequence, event_id } = request.operation {
-            let deadline = context.now + request.timeout;
-            self.inbox.ack_durably(context, token, deadline, &request.group, (sequence, event_id));
+            self.inbox.ack_durably(context, token, &request, (sequence, event_id));
             if self.inbox.is_ack_waiting(token) {
                 self.calls.add_ack_barrier(token, request);
             }
@@ -198,6 +212,17 @@ impl Member {
         self.inbox.resume_group(group.as_str(), should_rewind);
     }
 
+    /// Must be called when `holder` loses `group`. The time that its messages have waited in that holder's buffers then
+    /// still does not count as idle.
+    pub fn keep_group_progress(&mut self, holder: SubscriberId, group: &GroupName) {
+        self.inbox.keep_group_progress(holder, group);
+    }
+
+    /// Like [`Member::keep_group_progress`], for the end of a `holder` that has had all groups that start with `prefix`.
+    pub fn keep_prefix_progress(&mut self, holder: SubscriberId, prefix: &str) {
+        self.inbox.keep_prefix_progress(holder, prefix);
+    }
+
     /// Returns when this process learned of its oldest unacknowledged message. It is late by up to a report period.
     pub fn get_oldest_unacknowledged_time(&self) -> Option<Time> {
         self.inbox.get_oldest_unacknowledged_time()
@@ -209,17 +234,10 @@ impl Member {
     }
 
     /// Acknowledges the messages of `group` up to `sequence` and its membership events up to `event_id`, and replicates
-    /// that later. A refusal becomes a [`Notice`] for `subscriber`, which need not have a subscription.
+    /// that later. A refusal becomes a [`Notice`].
     #[inline]
-    pub fn ack(
-        &mut self,
-        context: &Context,
-        subscriber: SubscriberId,
-        group: &str,
-        sequence: Sequence,
-        event_id: EventId,
-    ) {
-        self.inbox.ack(context, subscriber, group, (sequence, event_id));
+    pub fn ack(&mut self, context: &Context, source: AckSource, group: &str, sequence: Sequence, event_id: EventId) {
+        self.inbox.ack(context, source, group, (sequence, event_id));
     }
 
     /// Has the earlier acks of `groups`, or of all groups, replicated, and that of `long_absence`. [`Member::poll_notice`]
@@ -283,9 +301,7 @@ impl Member {
                 if let MemberAnswer::Confirmed(members) = &answer {
                     self.require_directory(context, from, members.destinations.version());
                     // The node may have been cut off since before a revocation. It repeats the query.
-                    if let Some((revision, version)) = members.tenancy
-                        && revision > context.directory.tenancy().revision()
-                        && version > context.directory.version()
+                    if let Some(version) = find_tenancy_version(context, members.tenancy)
                         && self.calls.transients.has_team_token(&query.group)
                     {
                         return self.require_directory(context, from, version);
@@ -298,7 +314,14 @@ impl Member {
                 statuses.into_iter().for_each(|status| self.inbox.handle_status(context, status))
             }
             ToMember::Answers(answers) => {
-                answers.into_iter().for_each(|answer| self.inbox.handle_answer(context, &mut self.outbox, answer))
+                for answer in answers {
+                    if let Some(version) = find_tenancy_version(context, answer.tenancy)
+                        && self.inbox.has_unverified_token(&answer.status.group)
+                    {
+                        self.require_directory(context, from, version);
+                    }
+                    self.inbox.handle_answer(context, &mut self.outbox, answer);
+                }
             }
             ToMember::Destinations { token, result } => {
                 let index = self.destination_requests.iter().position(|(_, requested, _)| *requested == token);
@@ -418,7 +441,7 @@ impl Member {
     }
 
     /// Returns the acks that are not known to be replicated, other than that of `long_absence`.
-    pub fn list_unsaved_acks(&self) -> Vec<(GroupName, Sequence, EventId)> {
+    pub fn list_unsaved_acks(&self) -> Vec<UnsavedAck> {
         self.inbox.list_unsaved_acks()
     }
 

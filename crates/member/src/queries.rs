@@ -341,6 +341,7 @@ mod tests {
             idempotency_key_bytes: 0,
             is_deleted: false,
             send_rate: None,
+            owed_bytes: None,
         };
         GroupPage {
             groups: names.chars().map(create_summary).collect(),

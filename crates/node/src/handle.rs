@@ -191,17 +191,17 @@ impl Node {
         receive_response(self.start_command(|callback| Command::Submit(request, callback)))
     }
 
-    /// Like [`Self::submit`], for the client of a server. Once `is_client_gone` returns true, a change no longer starts,
-    /// and a wait for receipts ends.
+    /// Like [`Self::submit`], for the client of a server. A change starts only when `check_presence` finds the
+    /// client present, and a wait for receipts ends once it has gone.
     pub fn submit_for_client(
         &self,
         identity: Identity,
         request: Request,
-        is_client_gone: ClientProbe,
+        check_presence: ClientProbe,
     ) -> impl OperationFuture<Response> + use<> {
         receive_response(
             self.start_command(|callback| {
-                Command::SubmitForClient((identity, request).into(), callback, is_client_gone)
+                Command::SubmitForClient((identity, request).into(), callback, check_presence)
             }),
         )
     }

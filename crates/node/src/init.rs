@@ -106,8 +106,8 @@ fn validate_settings(settings: &ClusterSettings) -> Result<(), NodeError> {
         )
     } else if settings.get_seal_bytes() < MIN_SEAL_BYTES {
         ("--seal-size", format!("expected at least {MIN_SEAL_BYTES} bytes, got {}", settings.get_seal_bytes()))
-    } else if settings.retention.is_zero() {
-        ("--retention", "expected a positive duration".into())
+    } else if let Err(error) = listcast_group::validate_retention(settings.retention) {
+        ("--retention", error.message)
     } else {
         return Ok(());
     };

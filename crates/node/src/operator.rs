@@ -82,17 +82,17 @@ impl Node {
     }
 
     /// Declares that `peer_id` is gone for good. It no longer counts toward the replica target, and the shards remove
-    /// it from its groups in the background. For a live peer, it is refused if that would lose a quorum.
+    /// it from its groups, for which this waits up to 2 s. For a live peer, it is refused if that would lose a quorum.
     pub async fn decommission_peer(&self, peer_id: PeerId) -> Result<(), OperationError> {
-        let old_version = self.get_directory().await.map(|directory| directory.version());
         self.submit_command(OperatorCommand::Decommission { peer_id }).await?;
-        // This node's later joins name the last removal in its directory, and their primaries wait for that.
-        if let Ok(old_version) = old_version {
-            let has_removal = |directory: &Directory| {
-                directory.forgotten_removal_version() > old_version
-                    || directory.iter_decommissioned_after(old_version).any(|(_, listed_id)| listed_id == peer_id)
+        // The directory lists the peer until every shard has removed it. After that, no join through any node is undone.
+        let deadline = Instant::now() + DIRECTORY_LAG_TIMEOUT;
+        if let Ok(Ok(status)) = tokio::time::timeout(DIRECTORY_LAG_TIMEOUT, self.get_cluster_status()).await {
+            let is_removed = |directory: &Directory| {
+                directory.version() >= status.directory_version
+                    && directory.iter_decommissioned_after(0).all(|(_, listed_id)| listed_id != peer_id)
             };
-            drop(self.wait_for_directory(Instant::now() + DIRECTORY_LAG_TIMEOUT, has_removal).await);
+            drop(self.wait_for_directory(deadline, is_removed).await);
         }
         Ok(())
     }

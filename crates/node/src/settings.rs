@@ -70,9 +70,7 @@ impl Node {
 
     /// Returns the current status, unless `update` is invalid.
     async fn check_settings(&self, update: SettingsUpdate) -> Result<ClusterStatus, OperationError> {
-        if update.retention == Some(Duration::ZERO) {
-            return Err(refuse_invalid("retention must be a positive duration, got 0"));
-        }
+        update.retention.map_or(Ok(()), listcast_group::validate_retention)?;
         if let Some(period) = update.peer_expiry.flatten().filter(|&period| period < MIN_EXPIRY_PERIOD) {
             return Err(refuse_invalid(format!(
                 "the peer expiry must be at least {MIN_EXPIRY_PERIOD:?}, got {period:?}"

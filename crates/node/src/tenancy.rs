@@ -107,8 +107,16 @@ impl Node {
         .await
     }
 
-    /// Revokes a token. Each node ends its connections within 5 s.
-    pub async fn revoke_token(&self, id: TokenId) -> Result<(), OperationError> {
+    /// Revokes a token. Each node ends its connections within 5 s. With a `fingerprint`, it is refused if the token `id`
+    /// has another one.
+    pub async fn revoke_token(&self, id: TokenId, fingerprint: Option<&str>) -> Result<(), OperationError> {
+        if let Some(fingerprint) = fingerprint
+            && let Some(token) = self.get_current_tenancy().await?.tokens().get(&id)
+            && !listcast_auth::compute_key_fingerprint(&token.stored_key).eq_ignore_ascii_case(fingerprint)
+        {
+            let message = format!("the token with the ID {id} is not the given one, which may be of another cluster");
+            return Err(refuse_invalid(message));
+        }
         self.change_tenancy(|_| Ok((TenancyChange::RevokeToken(id), ()))).await
     }
 

@@ -173,7 +173,7 @@ impl Node {
             for (group, event_id) in application.due_acks.drain(..) {
                 let (sequence, is_acknowledged) = &mut application.positions[group as usize];
                 *is_acknowledged = true;
-                peer.record_ack(now, SubscriberId::default(), &names[group as usize], (*sequence).into(), event_id);
+                peer.record_ack(now, Default::default(), &names[group as usize], (*sequence).into(), event_id);
             }
         }
         if has_input || peer.poll_timeout().is_some_and(|timeout| timeout <= now) {

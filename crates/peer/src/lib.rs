@@ -32,7 +32,7 @@ pub use listcast_cluster::FatalError;
 pub use listcast_controller::create_cluster_from;
 pub use listcast_directory::control::ClusterStatus;
 pub use listcast_forward::{Trace, TraceHop};
-pub use listcast_member::{BlockId, MemorySpool, Notice, Spool};
+pub use listcast_member::{AckSource, BlockId, MemorySpool, Notice, Spool, UnsavedAck};
 pub use listcast_shard::{
     Continuity, MulticastSource, SegmentList, ShardActivity, audit_restored_shards, audit_segments, import_shards,
 };

@@ -3,7 +3,7 @@
 use listcast_group::{EventId, GroupName, Sequence};
 use rustc_hash::FxHashMap;
 
-/// Equals the member's limit of groups with unverified acks.
+/// Equals the member's limit of unverified acks.
 const MAX_GROUP_COUNT: usize = 1 << 22;
 /// The capacity that an empty table keeps.
 const IDLE_CAPACITY: usize = 1024;

@@ -1,16 +1,18 @@
 //! Carries unsaved acks and held groups from a peer instance to the next one, within a process or through a file.
 
-use crate::{Ack, AckTable, CallerId, Sessions};
-use listcast_group::{EventId, GroupName, Sequence, SubscriberId};
-use listcast_peer::Peer;
+use crate::{Ack, CallerId, Sessions};
+use listcast_group::{GroupName, SubscriberId};
+use listcast_peer::{AckSource, Peer, UnsavedAck};
 use listcast_wire::{PeerId, Time};
-use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
+/// Equals the member's limit of unverified acks.
+const MAX_ACK_COUNT: usize = 1 << 22;
 /// The source of the acks that were carried over. It is the ID of an embedded application, whose flush reports a refusal.
 const HANDOVER_ID: CallerId = SubscriberId(0);
 
 /// What a node stores at its stop. Without it, messages may repeat as after a crash.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct HandoverRecord {
     peer_id: PeerId,
     cluster_id: Option<String>,
@@ -18,14 +20,19 @@ pub struct HandoverRecord {
     acks: Vec<Ack>,
     /// The groups that were not released, each with the `subscriber_id` of its holder.
     holders: Vec<(GroupName, u64)>,
+    /// The acks whose tokens may have been revoked.
+    team_acks: Vec<UnsavedAck>,
 }
+
+listcast_wire::implement_extended_serde!(HandoverRecord { peer_id, [cluster_id + team_acks], acks, holders });
 
 /// What waits for the admission of a peer.
 #[derive(Default)]
 pub(crate) struct Handover {
     /// The peer and the cluster that it belongs to. The cluster's ID is empty if no peer has had a directory yet.
     owner: Option<(PeerId, String)>,
-    acks: AckTable,
+    /// Any of them may be refused, so none replaces another.
+    acks: BTreeSet<UnsavedAck>,
     holders: Vec<(GroupName, u64)>,
     /// Whether an application of this process has given one of `acks`.
     has_own_acks: bool,
@@ -38,9 +45,13 @@ impl Handover {
         self.acks.is_empty() && self.holders.is_empty()
     }
 
-    pub fn record_ack(&mut self, group: &GroupName, sequence: Sequence, event_id: EventId) {
+    pub fn record_ack(&mut self, ack: UnsavedAck) {
         self.has_own_acks = true;
-        self.has_lost_acks |= !self.acks.record_ack(group, sequence, event_id);
+        if self.acks.len() < MAX_ACK_COUNT {
+            self.acks.insert(ack);
+        } else {
+            self.has_lost_acks = true;
+        }
     }
 
     /// Takes the unsaved acks of a peer that has stopped, and the `holders` of its groups.
@@ -49,9 +60,7 @@ impl Handover {
             let owner = format_cluster_id(peer).map(|cluster_id| (peer.peer_id(), cluster_id)).or(self.owner.take());
             self.owner = Some(owner.unwrap_or((peer.peer_id(), String::new())));
         }
-        for (group, sequence, event_id) in peer.list_unsaved_acks() {
-            self.record_ack(&group, sequence, event_id);
-        }
+        peer.list_unsaved_acks().into_iter().for_each(|ack| self.record_ack(ack));
         // A repetition could confirm a later notice, so the event comes again instead.
         self.has_lost_acks |= peer.get_absence_state().has_unsaved_acks();
         self.holders.extend(holders);
@@ -62,16 +71,19 @@ impl Sessions {
     /// Follows [`Self::handle_peer_stopped`], and returns the record for the next process, if it needs one.
     pub fn take_handover_record(&mut self) -> Option<HandoverRecord> {
         let (peer_id, cluster_id) = self.handover.owner.clone().filter(|_| !self.handover.is_empty())?;
-        let (mut acks, holders) = (Vec::new(), std::mem::take(&mut self.handover.holders));
-        self.handover.acks.drain_acks(|ack| acks.push(ack));
-        Some(HandoverRecord { peer_id, cluster_id: Some(cluster_id), acks, holders })
+        let holders = std::mem::take(&mut self.handover.holders);
+        let (team_acks, acks): (Vec<_>, Vec<_>) =
+            std::mem::take(&mut self.handover.acks).into_iter().partition(|(.., token_id)| token_id.is_some());
+        let acks = acks.into_iter().map(|(group, sequence, event_id, _)| (group, sequence, event_id)).collect();
+        Some(HandoverRecord { peer_id, cluster_id: Some(cluster_id), acks, holders, team_acks })
     }
 
     /// Takes the record of an earlier process, before any command.
-    pub fn restore_handover_record(&mut self, HandoverRecord { peer_id, cluster_id, acks, holders }: HandoverRecord) {
+    pub fn restore_handover_record(&mut self, record: HandoverRecord) {
+        let HandoverRecord { peer_id, cluster_id, acks, holders, team_acks } = record;
         if let Some(cluster_id) = cluster_id {
-            acks.iter().for_each(|(group, sequence, event_id)| self.handover.record_ack(group, *sequence, *event_id));
-            let acks = std::mem::take(&mut self.handover.acks);
+            let acks = acks.into_iter().map(|(group, sequence, event_id)| (group, sequence, event_id, None));
+            let acks = acks.chain(team_acks).collect();
             self.handover = Handover { owner: Some((peer_id, cluster_id)), acks, holders, ..Handover::default() };
         }
     }
@@ -92,15 +104,17 @@ impl Sessions {
         if self.handover.is_empty() || !peer.is_admitted() {
             return;
         }
-        let Handover { owner, mut acks, holders, has_own_acks, has_lost_acks } = std::mem::take(&mut self.handover);
+        let Handover { owner, acks, holders, has_own_acks, has_lost_acks } = std::mem::take(&mut self.handover);
         let is_owner = owner.is_none_or(|(id, cluster_id)| {
             id == peer.peer_id() && (cluster_id.is_empty() || Some(cluster_id) == format_cluster_id(peer))
         });
         self.handover.has_lost_acks = has_lost_acks || (has_own_acks && !is_owner);
         if is_owner {
             // Nobody in this process waits for the refusal of an earlier process's ack.
-            let source = if has_own_acks { HANDOVER_ID } else { SubscriberId(u32::MAX) };
-            acks.drain_acks(|(group, sequence, event_id)| peer.record_ack(now, source, &group, sequence, event_id));
+            let subscriber = if has_own_acks { HANDOVER_ID } else { SubscriberId(u32::MAX) };
+            for (group, sequence, event_id, token_id) in acks {
+                peer.record_ack(now, AckSource { subscriber, token_id }, &group, sequence, event_id);
+            }
             holders.into_iter().for_each(|(group, client_id)| self.holds.reserve_group(group, client_id));
         }
     }

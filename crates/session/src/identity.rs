@@ -94,6 +94,11 @@ impl Identity {
         }
     }
 
+    /// Returns the ID of the caller's token, if that is a token of the cluster.
+    pub(crate) fn get_token_id(&self) -> Option<std::num::NonZeroU64> {
+        self.grant.as_ref().and_then(|grant| grant.id.try_into().ok())
+    }
+
     /// Returns whether the caller's token has been revoked, or has expired.
     pub fn is_revoked(&self) -> bool {
         self.grant.as_ref().is_some_and(|grant| grant.is_revoked.load(Ordering::Relaxed))

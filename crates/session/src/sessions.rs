@@ -4,10 +4,10 @@ use crate::absence::{AbsenceDeliveries, AbsenceNotice};
 use crate::handover::{Handover, format_cluster_id};
 use crate::holds::{Holds, has_prefix};
 use crate::subscriptions::{SINK_ID, Subscriptions};
-use crate::{Adapter, Caller, CallerId, Output, Progress};
+use crate::{Adapter, Caller, Output, Progress};
 use listcast_frames::{Command, MAX_FLUSH_GROUP_COUNT, Reply, refuse_invalid};
 use listcast_group::{ABSENCE_ACK_GROUP, ErrorCode, EventId, GroupName, Operation, OperationError, Request, Sequence};
-use listcast_peer::{Notice, Peer};
+use listcast_peer::{AckSource, Notice, Peer};
 use listcast_wire::Time;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::{BTreeSet, VecDeque};
@@ -97,7 +97,7 @@ impl Sessions {
         match command {
             Command::Request { request, .. } => return self.start_request(peer, now, caller, request),
             Command::Ack { group, sequence, event_id } => {
-                self.record_ack(peer, now, caller.id, &group, sequence, event_id)
+                self.record_ack(peer, now, caller, &group, sequence, event_id)
             }
             Command::FlushAcks { timeout, groups } => {
                 let token = self.start_flush(peer, now, timeout, groups.as_deref())?;
@@ -145,7 +145,7 @@ impl Sessions {
         mut request: Request,
     ) -> Result<Progress, OperationError> {
         (request.source, request.is_operator) = (caller.id, caller.identity.acts_as_admin(&request.operation));
-        request.token_id = caller.identity.grant.as_ref().and_then(|grant| grant.id.try_into().ok());
+        request.token_id = caller.identity.get_token_id();
         let ack = if let Operation::Ack { sequence, event_id } = request.operation {
             Some((sequence, event_id))
         } else {
@@ -155,7 +155,7 @@ impl Sessions {
         if let Some((sequence, event_id)) =
             ack.filter(|&ack| is_absence_ack(&request.group, ack) || !peer.is_admitted())
         {
-            self.record_ack(peer, now, caller.id, &request.group, sequence, event_id);
+            self.record_ack(peer, now, caller, &request.group, sequence, event_id);
             if !peer.is_admitted() {
                 let message = "this peer is not admitted yet; it saves the ack once it is";
                 return Err(OperationError::unknown(ErrorCode::Unavailable, message));
@@ -178,18 +178,19 @@ impl Sessions {
         &mut self,
         peer: &mut Peer,
         now: Time,
-        id: CallerId,
+        Caller { id, identity }: Caller<'_>,
         group: &GroupName,
         sequence: Sequence,
         event_id: EventId,
     ) {
+        let token_id = identity.get_token_id();
         if is_absence_ack(group, (sequence, event_id)) {
             self.ack_absence_notice(peer, id);
         } else if peer.is_admitted() {
-            peer.record_ack(now, id, group, sequence, event_id);
+            peer.record_ack(now, AckSource { subscriber: id, token_id }, group, sequence, event_id);
             self.observe_ack(peer, group, sequence, event_id);
         } else {
-            self.handover.record_ack(group, sequence, event_id);
+            self.handover.record_ack((group.clone(), sequence, event_id, token_id));
         }
     }
 

@@ -125,6 +125,12 @@ impl Sharing {
         Some(share.id)
     }
 
+    /// Forgets a group, which resumes after its last ack.
+    pub fn rewind_group(&mut self, peer: &mut Peer, group: &GroupName) {
+        self.remove_group(group).into_iter().for_each(|holder| peer.keep_group_progress(holder, group));
+        peer.rewind_group(group);
+    }
+
     /// Forgets a group, and returns its holder.
     pub fn remove_group(&mut self, group: &GroupName) -> Option<CallerId> {
         self.unassigned_groups.remove(group);
@@ -138,8 +144,7 @@ impl Sharing {
     pub fn end_overdue_releases(&mut self, peer: &mut Peer, now: Time) {
         while let Some((deadline, group)) = self.release_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
             if matches!(self.assignments.get(&group), Some(&Assignment::Releasing(_, time)) if time == deadline) {
-                self.remove_group(&group);
-                peer.rewind_group(&group);
+                self.rewind_group(peer, &group);
             }
         }
     }

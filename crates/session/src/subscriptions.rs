@@ -224,8 +224,7 @@ impl Sessions {
             if !(was_requested || has_handlers) || sharing.find_holder(&group).is_some_and(|holder| holder != id) {
                 return;
             }
-            sharing.remove_group(&group);
-            peer.rewind_group(&group);
+            sharing.rewind_group(peer, &group);
         }
         if has_handlers {
             self.holds.await_ack(now, group, id, subscriber_id, (sequence, event_id));
@@ -261,7 +260,11 @@ impl Sessions {
         };
         let subscription = &mut self.subscriptions.0[index];
         let worker = subscription.workers.remove(worker_index);
+        if subscription.sharing.is_none() {
+            peer.keep_prefix_progress(id, &subscription.prefix);
+        }
         for group in subscription.sharing.iter_mut().flat_map(|sharing| sharing.remove_worker(id)) {
+            peer.keep_group_progress(id, &group);
             match worker.client_id.filter(|_| may_return) {
                 Some(client_id) => self.holds.reserve_group(group, client_id),
                 None => peer.rewind_group(&group),

@@ -78,7 +78,7 @@ impl<T, E: Default> Extended<T, E> {
 }
 
 /// Implements `Serialize` and `Deserialize` for a struct: the released fields in their order, with `[carrier + new, ...]` in
-/// place of the [`Carrier`]. The new fields are `Copy`. `field: function` serializes `function(field)`.
+/// place of the [`Carrier`]. The new fields are cloned. `field: function` serializes `function(field)`.
 #[macro_export]
 macro_rules! implement_extended_serde {
     ($name:ident $(<$lifetime:lifetime>)? {
@@ -88,7 +88,7 @@ macro_rules! implement_extended_serde {
             #[inline]
             fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 let Self { $($earlier,)* $carrier, $($added,)+ $($later,)* } = self;
-                let extended = $crate::Extended::new($carrier, ($(*$added,)+));
+                let extended = $crate::Extended::new($carrier, ($(Clone::clone($added),)+));
                 ($($earlier,)* extended, $($($convert)?($later),)*).serialize(serializer)
             }
         }

@@ -6,6 +6,40 @@ import { GroupProgress } from "./progress.js";
 
 const MAX_FLUSH_GROUP_COUNT = 10_000;
 
+/**
+ * Counts the unacknowledged `long_absence` events. An ack names none, so a node that has restarted would take the ack of an
+ * obsolete one, which is from before that, for the ack of its own.
+ */
+class AbsenceCounts {
+  /** The obsolete ones that the subscription has yet to return. */
+  bufferedObsoleteCount = 0;
+  #currentCount = 0;
+  #obsoleteCount = 0;
+
+  handleRestart(bufferedCount: number): void {
+    this.#obsoleteCount += this.#currentCount;
+    this.#currentCount = 0;
+    this.bufferedObsoleteCount = bufferedCount;
+  }
+
+  recordEvent(): void {
+    if (this.bufferedObsoleteCount === 0) {
+      this.#currentCount++;
+    } else {
+      this.bufferedObsoleteCount--;
+      this.#obsoleteCount++;
+    }
+  }
+
+  /** Takes the ack of the oldest event, and returns whether the node must get it. */
+  recordAck(): boolean {
+    const isCurrent = this.#obsoleteCount === 0 && this.#currentCount > 0;
+    this.#obsoleteCount = Math.max(this.#obsoleteCount - 1, 0);
+    if (isCurrent) this.#currentCount--;
+    return isCurrent;
+  }
+}
+
 /** An ack is state: it only rises, and each connection gets it again until a flush has confirmed it. */
 export class AckTable {
   readonly groups = new Map<string, GroupProgress>();
@@ -13,6 +47,7 @@ export class AckTable {
   readonly subscriberId = randomInt(2 ** 48 - 1);
   /** The first refusal of an ack. */
   error: RefusedError | undefined;
+  readonly absences = new AbsenceCounts();
   isFlushDue = false;
   #unsentGroups = new Set<string>();
   #unsentReleases = new Set<string>();
@@ -68,7 +103,7 @@ export class AckTable {
   ackEvent(group: string | undefined, eventId: number): void {
     this.#version++;
     if (group === undefined) {
-      this.#unsentAbsenceAckCount++;
+      if (this.absences.recordAck()) this.#unsentAbsenceAckCount++;
       return;
     }
     const progress = this.getProgress(group);

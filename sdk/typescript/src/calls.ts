@@ -40,8 +40,9 @@ export interface CallRequest {
   readonly fields: string;
   /** The time for which a request for receipts may wait in addition to its timeout. */
   readonly waitMs?: number | undefined;
-  /** Runs once the call is queued. Returns whether the request may take effect even if the call is never written. */
-  readonly handleQueued?: (() => boolean) | undefined;
+  /** Runs once the call is queued. Such a request may take effect even if the call is never written. */
+  readonly handleQueued?: (() => void) | undefined;
+  readonly handleUnknownOutcome?: (() => void) | undefined;
 }
 
 interface Call {
@@ -94,7 +95,7 @@ export class CallTable {
 
   insertCall<T>(
     id: number,
-    { kind, group, fields, waitMs, handleQueued }: CallRequest,
+    { kind, group, fields, waitMs, handleQueued, handleUnknownOutcome }: CallRequest,
     timeoutMs: number,
     decodeResult: (frame: ResultFrame) => T,
   ): Promise<T> {
@@ -112,9 +113,13 @@ export class CallTable {
         // After a blocked event loop, timers run before the socket is read.
         timer: setTimeout(() => setImmediate(() => this.#expireCall(call)), totalMs),
         resolve: (frame) => resolve(decodeResult(frame)),
-        reject,
-        attemptCount: handleQueued?.() ? 1 : 0,
+        reject: (error) => {
+          if (error instanceof UnknownOutcomeError) handleUnknownOutcome?.();
+          reject(error);
+        },
+        attemptCount: handleQueued ? 1 : 0,
       };
+      handleQueued?.();
       this.#calls.set(id, call);
       this.#unsentCalls.add(call);
       this.#byteCount += fields.length;

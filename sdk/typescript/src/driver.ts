@@ -43,6 +43,8 @@ export class Driver {
   #lastId = HELLO_ID;
   #probeTimer: NodeJS.Timeout | undefined;
   #firstRefusalTime: number | undefined;
+  /** That of the last session that the node issued. */
+  #incarnation: string | undefined;
   #ackTimer: NodeJS.Timeout | undefined;
   #closeTimer: NodeJS.Timeout | undefined;
   /** Counts the changes of `state`, and the failed attempts that leave it at `connecting`. */
@@ -88,8 +90,9 @@ export class Driver {
 
   startDurableAck(group: string, sequence: number, timeoutMs: number | undefined): Promise<void> {
     const fields = JSON.stringify({ op: "ack", group, sequence }).slice(1, -1);
-    const handleQueued = () => this.#acks.markProcessed(group, 0, sequence);
-    const request = { kind: "idempotent", group, fields, handleQueued } as const;
+    const handleQueued = () => void this.#acks.markProcessed(group, 0, sequence);
+    const handleUnknownOutcome = () => this.recordProcessed(group, 0, sequence);
+    const request = { kind: "idempotent", group, fields, handleQueued, handleUnknownOutcome } as const;
     return this.startCall(request, timeoutMs, () => this.#confirmAck(group, sequence));
   }
 
@@ -341,6 +344,9 @@ export class Driver {
       return;
     }
     this.#session ??= JSON.stringify(frame.session);
+    const [incarnation] = String(frame.session).split("-");
+    if (incarnation !== this.#incarnation) this.#acks.absences.handleRestart(this.#inbox?.countAbsences() ?? 0);
+    this.#incarnation = incarnation;
     this.#setState("connected");
     this.scheduleFlush();
   }

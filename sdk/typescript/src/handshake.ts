@@ -104,7 +104,8 @@ async function requestUpgrade(
 ): Promise<{ connection?: Connection; response: IncomingMessage }> {
   signal?.throwIfAborted();
   const webSocket = new WebSocket(`${address}/v1/stream`, {
-    ca: trustedCertificates,
+    // A trusted certificate need not be a root.
+    ...{ ca: trustedCertificates, allowPartialTrustChain: true },
     headers,
     handshakeTimeout: Math.max(timeoutMs, MIN_HANDSHAKE_TIMEOUT_MS),
     maxPayload: MAX_FRAME_BYTES,

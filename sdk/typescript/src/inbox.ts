@@ -40,6 +40,7 @@ export class Inbox {
     this.#limits = limits;
     this.#fields = { ...fields, subscriber_id: acks.subscriberId, credit: limits.subscriptionWindowBytes };
     this.#acks = acks;
+    acks.absences.bufferedObsoleteCount = 0;
   }
 
   get hasEvents(): boolean {
@@ -48,6 +49,10 @@ export class Inbox {
 
   get isCreditDue(): boolean {
     return this.#consumedBytes >= this.#limits.subscriptionWindowBytes / 2;
+  }
+
+  countAbsences(): number {
+    return [...this.#reversedEvents, ...this.#newEvents].filter(({ type }) => type === "long_absence").length;
   }
 
   /** Writes the subscribe command or a due credit grant. It must follow the writing of releases. */
@@ -170,6 +175,7 @@ export class Inbox {
   /** Returns the part of `event` that is new to the application. A shared subscription repeats some after a reconnect. */
   #recordEvent(event: GroupEvent | LeftConfirmed): GroupEvent | undefined {
     if (event.type === "long_absence") {
+      this.#acks.absences.recordEvent();
       if (this.#limits.acksMembershipEvents) this.#acks.ackEvent(undefined, 0);
       return event;
     }

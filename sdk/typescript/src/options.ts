@@ -1,4 +1,5 @@
 import { X509Certificate } from "node:crypto";
+import { existsSync } from "node:fs";
 import { readFile, stat } from "node:fs/promises";
 import { join } from "node:path";
 import { convertOptions } from "./arguments.js";
@@ -7,7 +8,7 @@ import type { ConnectionState } from "./types.js";
 
 /**
  * The node to connect to. `address` is `HOST:PORT` or a URL. An `https://` or `wss://` address selects TLS, which
- * trusts the certificates in the PEM file `caFile`, or else those of Node.js. With `dataDirectory`, each
+ * trusts the certificates in the PEM file `caFile`, or else those of the system. With `dataDirectory`, each
  * connection attempt reads the address and the token from it, so the client follows a node that restarts on another port.
  */
 export type Target = FixedTarget | { dataDirectory: string };
@@ -94,8 +95,16 @@ export async function loadCredentials(target: Target): Promise<Credentials> {
     const message = `caFile needs an https:// or wss:// address, got ${JSON.stringify(address)}`;
     throw new RefusedError("invalid_request", message);
   }
-  const trustedCertificates = caFile === undefined ? undefined : await readCaFile(caFile);
+  const trustedFile = caFile ?? (tlsSuffix ? findSystemCaFile() : undefined);
+  const trustedCertificates = trustedFile === undefined ? undefined : await readCaFile(trustedFile);
   return { address: url, token: token.trim(), trustedCertificates };
+}
+
+/** Node.js 20 cannot list the system's certificates. It uses its own if they are extended, or no such file exists. */
+function findSystemCaFile(): string | undefined {
+  if (process.env.NODE_EXTRA_CA_CERTS) return undefined;
+  const paths = ["/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt", "/etc/ssl/cert.pem"];
+  return process.env.SSL_CERT_FILE || paths.find((path) => existsSync(path));
 }
 
 async function readCaFile(path: string): Promise<string> {

@@ -253,7 +253,7 @@ export interface ListOptions extends PageOptions {
   prefix?: string;
   /** Every listed group has this member. */
   member?: string;
-  sort?: "name" | "backlog" | "rate";
+  sort?: "name" | "backlog" | "owed" | "rate";
 }
 
 export interface SubscribeOptions {

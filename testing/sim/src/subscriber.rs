@@ -254,7 +254,7 @@ impl Subscriber {
                 // The client would turn this ack into a call, which the history would lack.
                 process.peer.record_ack(
                     process.read_clock(now),
-                    ConnectionId::default(),
+                    Default::default(),
                     &format_group_name(group),
                     sequence,
                     0,

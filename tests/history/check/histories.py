@@ -7,6 +7,18 @@ from ..records import REMOVAL_ID, Record
 from .model import Group, State
 
 
+def find_save_interval(group: Group, sequence: int) -> tuple[float, float] | None:
+    """Returns the times between which the message `sequence` was saved, if an attempt has returned that sequence."""
+    message_id, start_time = group.messages[sequence].message_id, math.inf
+    for attempt in [] if message_id == REMOVAL_ID else group.attempts[message_id]:
+        # A retry after the expiry of its key is saved again, so an attempt may have returned another sequence.
+        if attempt["outcome"] != "ok":
+            start_time = min(start_time, attempt["time"])
+        elif not isinstance(attempt["value"], int) or attempt["value"] == sequence:
+            return min(start_time, attempt["time"]), attempt["end"]
+    return None
+
+
 def list_history(group: Group, state: State, after: int, read: Record) -> list[int]:
     """Returns the sequences above `after` that `read` must find, if `state` is current for all of it.
 
@@ -21,14 +33,8 @@ def list_history(group: Group, state: State, after: int, read: Record) -> list[i
     for other in group.list_states_between(-math.inf, read["end"]):
         oldest_time = read.get("restore_time", read["end"]) - other.settings.get("history_ms", 0) / 1000
         kept_time = max(kept_time, min(other.end, oldest_time))
-    sends = ((sequence, group.messages[sequence].message_id) for sequence in group.sequences[start:])
     return [
         sequence
-        for sequence, message_id in sends
-        if message_id != REMOVAL_ID
-        and (send := group.attempts[message_id][0])["outcome"] == "ok"
-        # A retry after the expiry of its key is saved again, later than the first attempt.
-        and not (isinstance(send["value"], int) and send["value"] != sequence)
-        and kept_time < send["time"]
-        and send["end"] <= read["time"]
+        for sequence in group.sequences[start:]
+        if (interval := find_save_interval(group, sequence)) and kept_time < interval[0] and interval[1] <= read["time"]
     ]

@@ -57,7 +57,7 @@ struct ListQuery {
     prefix: Option<String>,
     /// Every listed group has this member: a peer ID or `self`.
     member: Option<String>,
-    /// `name` (the default), `backlog` or `rate`.
+    /// `name` (the default), `backlog`, `owed` or `rate`.
     #[param(value_type = Option<String>)]
     sort: Option<GroupOrder>,
     /// The `next_after` of the previous page.

@@ -1,9 +1,9 @@
 //! The routes with which an operator manages tokens and namespaces.
 
-use super::extract::{read_json_body, validate_percent_encoding};
+use super::extract::{parse_query, read_json_body, validate_percent_encoding};
 use super::{ApiError, SharedState};
 use axum::extract::{FromRequestParts, Path};
-use axum::{Json, body::Body, http::request::Parts};
+use axum::{Json, body::Body, http::Uri, http::request::Parts};
 use listcast_directory::{ClusterToken, Directory, Namespace, Prefix, Right, Rights, Tenancy, TokenId};
 use listcast_frames::json::{EmptyBody, ErrorBody, NamespaceBody, NamespaceListBody, TokenBody, TokenListBody};
 use listcast_frames::{json::deserialize_nullable, refuse_invalid};
@@ -11,7 +11,7 @@ use listcast_group::OperationError;
 use listcast_node::Node;
 use serde::Deserialize;
 use std::time::Duration;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 /// A new token.
 #[derive(Deserialize, ToSchema)]
@@ -111,15 +111,24 @@ pub(super) async fn list_tokens(state: SharedState) -> Result<Json<TokenListBody
     Ok(Json(TokenListBody { tokens: tenancy.tokens().iter().map(|(&id, token)| describe_token(id, token)).collect() }))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct RevocationQuery {
+    /// The SHA-256 of the SHA-256 of the token's SHA-256, in hex. Another token with the ID is then not revoked.
+    fingerprint: Option<String>,
+}
+
 /// Revokes a token. Each node ends its connections within 5 s.
-#[utoipa::path(delete, path = "/v1/tokens/{id}", params(("id" = u64, Path, description = "The token's ID.")),
+#[utoipa::path(delete, path = "/v1/tokens/{id}", params(("id" = u64, Path, description = "The token's ID."), RevocationQuery),
     responses((status = OK, body = EmptyBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn revoke_token(
     state: SharedState,
     PathParameter(id): PathParameter,
+    uri: Uri,
 ) -> Result<Json<EmptyBody>, ApiError> {
+    let RevocationQuery { fingerprint } = parse_query(&uri)?;
     let id = id.parse().map_err(|_| refuse_invalid("a token's ID must be a non-negative integer"))?;
-    state.node.revoke_token(id).await?;
+    state.node.revoke_token(id, fingerprint.as_deref()).await?;
     tracing::info!(id, "revoked a token");
     Ok(Json(EmptyBody {}))
 }

@@ -1,6 +1,9 @@
 //! `listcast namespace`.
 
-use crate::{connection::ConnectionArguments, output::Output};
+use crate::{
+    connection::ConnectionArguments,
+    output::{CommandError, Output},
+};
 use bytesize::ByteSize;
 use clap::builder::NonEmptyStringValueParser;
 use listcast_frames::json::{NamespaceBody, NamespaceListBody};
@@ -91,7 +94,11 @@ pub async fn run_namespace(command: NamespaceCommand, output: Output) -> anyhow:
             }
             vec![body.settings.target.send_body(Method::PUT, &body).await?]
         }
-        NamespaceCommand::Update(body) => vec![body.target.send_body(Method::PATCH, &body).await?],
+        NamespaceCommand::Update(body) => {
+            let has_setting = body.max_bytes.is_some() || body.group_levels.is_some();
+            anyhow::ensure!(has_setting, CommandError::Usage("expected --max-bytes or --group-levels"));
+            vec![body.target.send_body(Method::PATCH, &body).await?]
+        }
         NamespaceCommand::List(connection) => {
             connection.call_route::<NamespaceListBody>(Method::GET, "/v1/namespaces").await?.namespaces
         }

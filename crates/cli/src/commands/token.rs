@@ -30,15 +30,21 @@ pub enum TokenCommand {
     Revoke {
         /// The token's ID, or the token itself
         #[arg(value_parser = parse_id)]
-        id: u64,
+        id: (u64, Option<String>),
         #[command(flatten)]
         connection: ConnectionArguments,
     },
 }
 
-fn parse_id(text: &str) -> anyhow::Result<u64> {
-    let id = listcast_auth::parse_token_id(text.trim()).or(text.trim().parse().ok());
-    id.context("expected an ID from `token list`, or a token that starts with lct_")
+/// Returns the ID, and the fingerprint if `text` is the token itself. Other clusters have tokens with that ID too.
+fn parse_id(text: &str) -> anyhow::Result<(u64, Option<String>)> {
+    let text = text.trim();
+    Ok(match listcast_auth::parse_token_id(text) {
+        Some(id) => (id, Some(listcast_auth::compute_token_fingerprint(&text.to_ascii_lowercase()))),
+        None => {
+            (text.parse().ok().context("expected an ID from `token list`, or a token that starts with lct_")?, None)
+        }
+    })
 }
 
 pub(super) fn format_time(time_ms: u64) -> String {
@@ -69,8 +75,9 @@ pub async fn run_token(command: TokenCommand, output: Output) -> anyhow::Result<
                     .print_result(token, format!("{id:<12}  {rights:<20}  {creation:<20}  {expiry:<20}  {prefix:?}"))?;
             }
         }
-        TokenCommand::Revoke { id, connection } => {
-            let result: Value = connection.call_route(Method::DELETE, &format!("/v1/tokens/{id}")).await?;
+        TokenCommand::Revoke { id: (id, fingerprint), connection } => {
+            let query = fingerprint.map(|fingerprint| format!("?fingerprint={fingerprint}")).unwrap_or_default();
+            let result: Value = connection.call_route(Method::DELETE, &format!("/v1/tokens/{id}{query}")).await?;
             output.print_result(&result, format!("revoked token {id}"))?;
         }
     }

@@ -260,7 +260,7 @@ async fn namespaces_are_created_listed_updated_and_deleted() {
     assert_eq!(read_json("update a%b/ --max-bytes default").await, expected);
     assert_eq!(read_json("list").await, expected);
     for (arguments, expected_text) in
-        [("create a", "overlap"), ("create a%b/", "exists"), ("update b", "does not exist")]
+        [("create a", "overlap"), ("create a%b/", "exists"), ("update b --max-bytes 1KiB", "does not exist")]
     {
         assert_failure(&try_command(&cluster, 0, &format!("namespace {arguments}")).await, 3, expected_text);
     }

@@ -282,7 +282,7 @@ async fn changed_retention_expires_an_existing_backlog_and_survives_a_restart() 
     let cluster = start_with_backlog(create_default_options(3), 0).await;
     let http = HttpClient::new(&cluster, 0);
     assert_eq!(http.call("PATCH /v1/cluster/settings", r#"{"retention_ms": 1}"#).await.0, 403);
-    assert_failure(&run_on_node(&cluster, 1, &["cluster", "settings", "--retention=0s"]).await, 3, "positive");
+    assert_failure(&run_on_node(&cluster, 1, &["cluster", "settings", "--retention=99ms"]).await, 3, "must be 100 to");
     parse_results(&run_on_node(&cluster, 1, &["cluster", "settings", "--retention=2s"]).await);
     wait_until(async || http.call("GET /v1/groups/room", "").await.1["retained_message_count"] == 0).await;
     kill_nodes(&cluster, 0..3).await;

@@ -95,7 +95,7 @@ fn waits_end_with_their_connection() {
                     &Role::Application.into(),
                     request,
                     Box::new(drop),
-                    Arc::new(|| true),
+                    Arc::new(|| listcast_connection::Presence::Gone),
                 );
             } else {
                 client.write_command(create_wait());

@@ -1,6 +1,7 @@
 //! A change whose client has gone does not follow a later one.
 
 use crate::harness::{Client, Node, SECOND, Socket, create_send};
+use listcast_connection::Presence;
 use listcast_group::{Operation, Outcome, Request};
 use serde_json::{Value, json};
 use std::sync::{Arc, mpsc};
@@ -66,7 +67,11 @@ fn request_that_waits_beyond_its_deadline_is_refused() {
 fn change_of_an_http_client_that_has_gone_is_refused() {
     let mut node = Node::start();
     node.create_group("room", 0);
-    for (is_gone, expected) in [(true, Err(Outcome::Refused)), (false, Ok(()))] {
+    for (presence, expected) in [
+        (Presence::Gone, Err(Outcome::Refused)),
+        (Presence::Unknown, Err(Outcome::Refused)),
+        (Presence::Present, Ok(())),
+    ] {
         let (sender, receiver) = mpsc::channel();
         let send = Operation::Send { payload: "".into(), idempotency_key: None };
         let (request, callback) =
@@ -77,12 +82,27 @@ fn change_of_an_http_client_that_has_gone_is_refused() {
             &listcast_auth::Role::Application.into(),
             request,
             Box::new(callback),
-            Arc::new(move || is_gone),
+            Arc::new(move || presence),
         );
-        node.run_for(SECOND);
+        node.run_for(12 * SECOND);
         assert_eq!(receiver.try_recv().unwrap().map(drop).map_err(|error| error.outcome), expected);
     }
     assert_eq!(get_last_sequence(&mut node), 1);
+}
+
+#[test]
+fn held_change_delays_no_other_and_precedes_those_that_follow_the_answer_to_its_probe() {
+    let mut node = Node::start();
+    node.create_group("room", 0);
+    let (client, presence) = (node.connect(), Arc::new(std::sync::Mutex::new(Presence::Unknown)));
+    let request = Request::new("room".parse().unwrap(), Operation::Send { payload: "".into(), idempotency_key: None });
+    let (identity, shared_presence) = (listcast_auth::Role::Application.into(), presence.clone());
+    let check_presence = Arc::new(move || *shared_presence.lock().unwrap());
+    node.dispatcher.submit_for_client(&mut node.peer, node.now, &identity, request, Box::new(drop), check_presence);
+    let send = json!({"op": "send", "id": 1, "group": "room", "payload": ""});
+    assert_eq!(node.call(&client, send.clone())["sequence"], 1);
+    *presence.lock().unwrap() = Presence::Present;
+    assert_eq!(node.call(&client, send)["sequence"], 3);
 }
 
 /// Delivers `command` after a gap in the input. The client's machine later answers the node's writes, or resets.

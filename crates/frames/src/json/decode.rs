@@ -46,8 +46,12 @@ pub fn decode_command(text: &str, local_id: PeerId) -> Result<(JsonId, Command),
         Ok(fields) => (fields.id, matches!(fields.op, OperationName::Cursors), fields.into_command(local_id)),
         Err(error) => {
             let HeaderFields { id, op } = serde_json::from_str(text).unwrap_or_default();
-            let op = op.and_then(|op| serde_json::from_str(op.get()).ok());
-            let is_cursor_page = op.map_or_else(mentions_cursors, |op| matches!(op, OperationName::Cursors));
+            let is_cursor_page = match op.map(|op| serde_json::from_str(op.get())) {
+                Some(Ok(op)) => matches!(op, OperationName::Cursors),
+                // Nobody waits for the answer to this unknown `op`, and the next `subscribe` may depend on it.
+                Some(Err(_)) if id.is_none() => true,
+                _ => mentions_cursors(),
+            };
             (id, is_cursor_page, Err(refuse_invalid(format!("malformed JSON request: {error}"))))
         }
     };

@@ -126,7 +126,7 @@ pub struct GroupSummaryBody {
     pub history_bytes: u64,
     /// The size of the name's idempotency keys, which count toward its share of the disk.
     pub idempotency_key_bytes: u64,
-    /// Whether the group is deleted, and retains messages or idempotency keys. Only `sort=backlog` lists those.
+    /// Whether the group is deleted, and retains messages or idempotency keys. Only `sort=backlog` and `sort=owed` list those.
     pub deleted: bool,
     /// The sends per second, rounded up, only with `sort=rate`.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -3,27 +3,49 @@
 
 use super::membership::Membership;
 use super::table::Key;
+use super::team_acks::{Authorization, TokenLease, refuse_token};
 use super::{Inbox, Notice};
 use listcast_directory::Context;
 use listcast_group::{ErrorCode, EventId, GroupName, OperationError, Position, Sequence, SubscriberId};
 use listcast_wire::{Time, Timers};
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// The bound on groups whose acks wait for their first status. Further acks are refused as `overloaded`.
-const MAX_UNVERIFIED_GROUP_COUNT: usize = 1 << 22;
+/// The bound on the acks that wait for a status. Further acks are refused as `overloaded`.
+const MAX_UNVERIFIED_ACK_COUNT: usize = 1 << 22;
 /// A late ack is confirmed if its group has had no further report for this time.
 const LATE_ACK_DELAY: Duration = Duration::from_secs(2);
 
 /// The source of an ack whose refusal its caller gets as a result.
 pub(super) const NO_SUBSCRIBER: SubscriberId = SubscriberId(u32::MAX);
 
-/// The acks of a group that has no current status yet.
-#[derive(Default)]
-struct UnverifiedAcks {
-    /// The two highest sequences and their sources, so that the refusal of one does not lose the ack before it.
-    sequences: [(Sequence, SubscriberId); 2],
+/// Who has given an ack.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct AckSource {
+    /// Gets the [`Notice`] of a refusal. It need not have a subscription.
+    pub subscriber: SubscriberId,
+    /// The ID of the team's token that has authorized the ack.
+    pub token_id: Option<NonZeroU64>,
+}
+
+/// A group, a sequence, an event ID, and the ID of a team's token that has yet to be verified.
+pub type UnsavedAck = (GroupName, Sequence, EventId, Option<NonZeroU64>);
+
+/// Each sequence and token has an entry of its own, so that the refusal of one ack loses no other.
+type UnverifiedKey = (Key, Sequence, Option<NonZeroU64>);
+
+/// An ack that waits for a current status.
+struct UnverifiedAck {
+    subscriber: SubscriberId,
     event_id: EventId,
+    time: Time,
+}
+
+fn get_key_range(key: Key) -> RangeInclusive<UnverifiedKey> {
+    (key, 0, None)..=(key, Sequence::MAX, Some(NonZeroU64::MAX))
 }
 
 /// Reports are not answered, so an ack is known to be saved only once a status shows it.
@@ -31,7 +53,8 @@ struct UnverifiedAcks {
 pub(super) struct UnsavedAcks {
     /// The number of memberships with `is_unsaved`.
     pub unsaved_group_count: usize,
-    unverified: FxHashMap<Key, UnverifiedAcks>,
+    unverified: BTreeMap<UnverifiedKey, UnverifiedAck>,
+    pub token_lease: TokenLease,
     /// The ended memberships that are wholly acknowledged, and can be removed once that is saved.
     ended_groups: FxHashSet<Key>,
     /// The groups whose late ack has been reported, and then the positions that are being confirmed.
@@ -49,7 +72,20 @@ impl UnsavedAcks {
     }
 
     pub fn is_verified(&self, key: Key) -> bool {
-        !self.unverified.contains_key(&key)
+        self.unverified.is_empty() || self.unverified.range(get_key_range(key)).next().is_none()
+    }
+
+    pub fn has_unverified_token(&self, key: Key) -> bool {
+        self.unverified.range(get_key_range(key)).any(|((.., token_id), _)| token_id.is_some())
+    }
+
+    /// Fails if no further ack can wait for a status.
+    pub fn check_capacity(&self) -> Result<(), OperationError> {
+        if self.unverified.len() < MAX_UNVERIFIED_ACK_COUNT {
+            return Ok(());
+        }
+        let message = format!("{MAX_UNVERIFIED_ACK_COUNT} acks wait for their shards");
+        Err(OperationError::refused(ErrorCode::Overloaded, message))
     }
 
     pub fn confirm_end(&mut self, key: Key) {
@@ -82,19 +118,27 @@ impl Inbox {
     }
 
     #[inline]
-    pub fn ack(&mut self, context: &Context, subscriber: SubscriberId, group: &str, ack: (Sequence, EventId)) {
-        match self.table.find_key(group) {
-            Some(key) => {
-                let membership = &mut self.table.entries[key];
-                let ack = (membership.resolve_sequence(ack.0), ack.1);
-                if membership.has_status() && ack.0 <= membership.head {
-                    self.apply_ack(context, key, ack);
-                } else {
-                    self.handle_unknown_ack(subscriber, group, ack);
-                }
-            }
-            None => self.handle_unknown_ack(subscriber, group, ack),
+    pub fn ack(&mut self, context: &Context, mut source: AckSource, group: &str, ack: (Sequence, EventId)) {
+        source.token_id = source.token_id.filter(|_| context.directory.is_version_6_active());
+        let Some(key) = self.table.find_key(group) else { return self.handle_unknown_ack(context, source, group, ack) };
+        let membership = &mut self.table.entries[key];
+        let ack = (membership.resolve_sequence(ack.0), ack.1);
+        if !membership.has_status()
+            || ack.0 > membership.head
+            || self.acks.token_lease.authorize_ack(context, source.token_id, context.now) != Authorization::Granted
+        {
+            return self.handle_unknown_ack(context, source, group, ack);
         }
+        self.apply_ack(context, key, ack);
+        if source.token_id.is_some() && self.acks.token_lease.start_renewal(context.now) {
+            self.acks.late_targets.insert(key, self.table.entries[key].acknowledged);
+            self.mark_changed(key);
+        }
+    }
+
+    /// Returns whether a team's ack of `group` waits for a status.
+    pub fn has_unverified_token(&self, group: &GroupName) -> bool {
+        self.table.find_key(group.as_str()).is_some_and(|key| self.acks.has_unverified_token(key))
     }
 
     pub fn is_beyond_head(&self, group: &GroupName, sequence: Sequence) -> bool {
@@ -125,27 +169,27 @@ impl Inbox {
     /// An application has read only messages that this process or an earlier one knew of, and a status covers those.
     /// So a higher ack is refused at once: while the shard was being asked, later sends could make it valid.
     #[cold]
-    fn handle_unknown_ack(&mut self, subscriber: SubscriberId, group: &str, (sequence, event_id): (Sequence, EventId)) {
-        let Ok(group) = group.parse::<GroupName>() else { return };
+    fn handle_unknown_ack(&mut self, context: &Context, source: AckSource, group: &str, ack: (Sequence, EventId)) {
+        let (Ok(group), (sequence, _)) = (group.parse::<GroupName>(), ack) else { return };
         let error = match self.table.find_key(group.as_str()).map(|key| &self.table.entries[key]) {
-            Some(membership) if membership.has_status() && !membership.is_outdated() => {
+            Some(membership) if membership.has_status() && !membership.is_outdated() && sequence > membership.head => {
                 // Only a status without an interval has a bound above `head`, and no ack changes that status.
                 if sequence <= membership.get_sequence_bound() {
                     return;
                 }
                 refuse_sequence("ack", &group, sequence, membership.get_sequence_bound())
             }
-            None if self.acks.unverified.len() >= MAX_UNVERIFIED_GROUP_COUNT => {
-                let message = format!("the acks of {MAX_UNVERIFIED_GROUP_COUNT} groups wait for their shards");
-                OperationError::refused(ErrorCode::Overloaded, message)
-            }
+            _ if let Err(error) = self.acks.check_capacity() => error,
             _ => {
                 let key = self.table.find_or_insert_key(&group);
-                self.defer_ack(subscriber, key, (sequence, event_id));
+                self.defer_ack(context.now, source, key, ack);
+                if source.token_id.is_some() && !self.table.entries[key].is_outdated() {
+                    self.require_current_status(key);
+                }
                 return self.mark_changed(key);
             }
         };
-        self.notices.push_back(Notice::AckRefused { subscriber, group, sequence, error });
+        self.notices.push_back(Notice::AckRefused { subscriber: source.subscriber, group, sequence, error });
     }
 
     /// Pauses a group whose cursor is beyond `head`, until the driver has ended its subscription.
@@ -162,13 +206,16 @@ impl Inbox {
     }
 
     /// Keeps an ack for [`Self::verify_acks`].
-    pub(super) fn defer_ack(&mut self, subscriber: SubscriberId, key: Key, (sequence, event_id): (Sequence, EventId)) {
-        let acks = self.acks.unverified.entry(key).or_default();
-        if sequence > acks.sequences[0].0 && sequence != acks.sequences[1].0 {
-            acks.sequences[0] = (sequence, subscriber);
-            acks.sequences.sort_unstable_by_key(|(sequence, _)| *sequence);
-        }
-        acks.event_id = acks.event_id.max(event_id);
+    pub(super) fn defer_ack(
+        &mut self,
+        now: Time,
+        source: AckSource,
+        key: Key,
+        (sequence, event_id): (Sequence, EventId),
+    ) {
+        let new_ack = UnverifiedAck { subscriber: source.subscriber, event_id, time: now };
+        let ack = self.acks.unverified.entry((key, sequence, source.token_id)).or_insert(new_ack);
+        (ack.event_id, ack.time) = (ack.event_id.max(event_id), ack.time.max(now));
         self.acks.set_unsaved(&mut self.table.entries[key], true);
     }
 
@@ -182,18 +229,8 @@ impl Inbox {
         if !self.table.entries[key].has_status() || self.table.entries[key].is_outdated() {
             return;
         }
-        if let Some(UnverifiedAcks { sequences, event_id }) = self.acks.unverified.remove(&key) {
-            for (sequence, subscriber) in sequences {
-                let membership = &mut self.table.entries[key];
-                let sequence = membership.resolve_sequence(sequence);
-                if sequence <= membership.head {
-                    self.apply_ack(context, key, (sequence, event_id));
-                } else if sequence > membership.get_sequence_bound() && subscriber != NO_SUBSCRIBER {
-                    let group = membership.name.clone();
-                    let error = refuse_sequence("ack", &group, sequence, membership.get_sequence_bound());
-                    self.notices.push_back(Notice::AckRefused { subscriber, group, sequence, error });
-                }
-            }
+        if !self.acks.is_verified(key) {
+            self.apply_deferred_acks(context, key);
             self.verify_durable_acks(context, key);
         }
         self.remove_saved_targets(key);
@@ -209,6 +246,39 @@ impl Inbox {
         }
         let is_unsaved = membership.saved < membership.acknowledged || !self.acks.is_verified(key);
         self.acks.set_unsaved(&mut self.table.entries[key], is_unsaved);
+    }
+
+    /// Asks for a further status if the token of an ack needs a later one.
+    fn apply_deferred_acks(&mut self, context: &Context, key: Key) {
+        let UnsavedAcks { unverified, token_lease, .. } = &mut self.acks;
+        let is_decided = |&(.., token_id): &UnverifiedKey, ack: &mut UnverifiedAck| {
+            token_lease.authorize_ack(context, token_id, ack.time) != Authorization::Pending
+        };
+        for ((_, sequence, token_id), ack) in Vec::from_iter(unverified.extract_if(get_key_range(key), is_decided)) {
+            let (membership, subscriber) = (&mut self.table.entries[key], ack.subscriber);
+            let error = match self.acks.token_lease.authorize_ack(context, token_id, ack.time) {
+                Authorization::Revoked(id) => refuse_token(id),
+                _ => match membership.resolve_sequence(sequence) {
+                    sequence if sequence <= membership.head => {
+                        self.apply_ack(context, key, (sequence, ack.event_id));
+                        continue;
+                    }
+                    sequence if sequence <= membership.get_sequence_bound() => continue,
+                    sequence => refuse_sequence("ack", &membership.name, sequence, membership.get_sequence_bound()),
+                },
+            };
+            if subscriber != NO_SUBSCRIBER {
+                self.notices.push_back(Notice::AckRefused {
+                    subscriber,
+                    group: membership.name.clone(),
+                    sequence,
+                    error,
+                });
+            }
+        }
+        if !self.acks.is_verified(key) {
+            self.require_current_status(key);
+        }
     }
 
     #[inline]
@@ -237,32 +307,32 @@ impl Inbox {
     }
 
     pub fn is_acknowledged(&self, group: &GroupName, sequence: Sequence, event_id: EventId) -> bool {
-        self.table
-            .find_key(group.as_str())
-            .is_some_and(|key| self.table.entries[key].is_acknowledged(sequence, event_id))
+        let Some(key) = self.table.find_key(group.as_str()) else { return false };
+        let membership = &self.table.entries[key];
+        // The group delivers nothing until its deferred acks are applied.
+        let deferred =
+            self.acks.unverified.range(get_key_range(key)).filter(|((_, next, _), _)| *next <= membership.head);
+        let (last_sequence, last_event_id) =
+            deferred.fold((0, 0), |(_, id), (&(_, next, _), ack)| (next, ack.event_id.max(id)));
+        membership.is_acknowledged(sequence, event_id)
+            || (membership.is_outdated() && sequence <= last_sequence && event_id <= last_event_id)
     }
 
-    pub fn list_unsaved_acks(&self) -> Vec<(GroupName, Sequence, EventId)> {
-        let mut acks = Vec::new();
-        for (key, membership) in self.table.entries.iter().filter(|(_, membership)| membership.is_unsaved) {
-            if membership.saved < membership.acknowledged {
-                let Position { sequence, event_id } = membership.acknowledged;
-                acks.push((membership.name.clone(), sequence, event_id));
-            }
-            if let Some(unverified) = self.acks.unverified.get(&key) {
-                acks.extend(
-                    unverified.sequences.map(|(sequence, _)| (membership.name.clone(), sequence, unverified.event_id)),
-                );
-            }
-        }
-        acks
+    pub fn list_unsaved_acks(&self) -> Vec<UnsavedAck> {
+        let applied = self.table.entries.iter().filter(|(_, next)| next.is_unsaved && next.saved < next.acknowledged);
+        let applied =
+            applied.map(|(_, next)| (next.name.clone(), next.acknowledged.sequence, next.acknowledged.event_id, None));
+        let deferred = self.acks.unverified.iter().map(|(&(key, sequence, token_id), ack)| {
+            (self.table.entries[key].name.clone(), sequence, ack.event_id, token_id)
+        });
+        applied.chain(deferred).collect()
     }
 
     pub(super) fn check_ack_invariants(&self) {
         self.waits.check_invariants();
-        for &key in self.acks.unverified.keys() {
+        for &(key, ..) in self.acks.unverified.keys() {
             assert!(self.table.entries[key].is_unsaved, "an unverified ack counts as saved");
+            assert!(self.acks.unsaved_group_count > 0, "the count of unsaved groups is too low");
         }
-        assert!(self.acks.unverified.len() <= self.acks.unsaved_group_count, "the count of unsaved groups is too low");
     }
 }

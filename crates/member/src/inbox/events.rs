@@ -186,7 +186,7 @@ impl Inbox {
                 (false, false, None, true)
         });
         if should_rewind {
-            self.read_progress.rewind_membership(&mut self.table.entries[key], None);
+            self.table.entries[key].rewind(None);
         }
         self.mark_changed(key);
     }

@@ -120,12 +120,16 @@ impl Inbox {
     /// Returns a group's idle time, and whether it continues that of earlier processes.
     pub(super) fn find_idleness(&self, now: Time, sink: &dyn EventSink, key: Key) -> (Option<Duration>, bool) {
         let (membership, is_ignored) = (&self.table.entries[key], self.is_ignored(key));
-        let read_time =
-            is_ignored.then(|| self.read_progress.estimate_read_time(sink.find_holder(&membership.name), membership));
-        let idle_duration = self.find_progress_time(key).max(read_time).map(|time| now - time);
+        if is_ignored {
+            // The primary logs the progress of a group that is not ignored, which then outlasts an outage of this node.
+            let holder = sink.find_holder(&membership.name);
+            let read_time = self.read_progress.estimate_read_time(holder, membership);
+            return (Some(now - read_time), !self.read_progress.is_awaiting_turn(now, holder, membership));
+        }
+        let idle_duration = self.find_progress_time(key).map(|time| now - time);
         let blocked_duration = self.backpressure.get_idle_duration(now);
-        if is_ignored || blocked_duration.is_zero() || !self.is_blocked() || membership.get_rare_fields().is_paused {
-            return (idle_duration, is_ignored);
+        if blocked_duration.is_zero() || !self.is_blocked() || membership.get_rare_fields().is_paused {
+            return (idle_duration, false);
         }
         // Each subscription starts with deliveries, which are no progress unless an ack follows.
         (idle_duration.map(|duration| duration.max(blocked_duration)), !self.backpressure.has_acknowledged)

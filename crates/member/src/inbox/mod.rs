@@ -15,10 +15,12 @@ mod reports;
 mod skips;
 mod spool;
 mod table;
+mod team_acks;
 mod transients;
 mod waits;
 
 pub use absence::AbsenceState;
+pub use acks::{AckSource, UnsavedAck};
 pub use spool::{BlockId, MemorySpool, Spool};
 
 use crate::outbox::Outbox;
@@ -51,7 +53,7 @@ pub enum Notice {
         /// Whether every earlier ack is replicated.
         result: Result<(), OperationError>,
     },
-    /// An ack was beyond the group's last message, and has had no effect.
+    /// An ack was beyond the group's last message, or its token was revoked. It has had no effect.
     AckRefused {
         /// Who gave it.
         subscriber: SubscriberId,
@@ -175,7 +177,7 @@ impl Inbox {
         self.table.reserve_entries(cursors.len().saturating_sub(self.table.entries.len()));
         for (group, cursor) in cursors {
             let key = self.table.find_or_insert_key(&group);
-            self.read_progress.rewind_membership(&mut self.table.entries[key], Some(cursor));
+            self.table.entries[key].rewind(Some(cursor));
             if !self.table.entries[key].is_changed {
                 self.unchecked_cursors.push_back(key);
             }
@@ -189,7 +191,7 @@ impl Inbox {
             // A value of a compact group may have been replaced since it arrived.
             self.buffers.discard_through(key, u64::MAX);
             self.fetches.cancel_fetch(key);
-            self.read_progress.rewind_membership(&mut self.table.entries[key], None);
+            self.table.entries[key].rewind(None);
             self.mark_changed(key);
         }
     }
@@ -202,13 +204,12 @@ impl Inbox {
 
     fn replace_subscriber(&mut self, subscriber: Option<Subscriber>) {
         (self.subscriber, self.blocked, self.unchecked_cursors) = (subscriber, Default::default(), VecDeque::new());
-        (self.holders, self.backpressure.ack_time) = Default::default();
-        let read_progress = std::mem::take(&mut self.read_progress);
+        (self.holders, self.backpressure.ack_time, self.read_progress) = Default::default();
         self.buffers.discard_values();
         self.fetches.cancel_all();
         self.changed.clear();
         for (key, membership) in &mut self.table.entries {
-            read_progress.rewind_membership(membership, None);
+            membership.rewind(None);
             (membership.is_streaming, membership.blocked_queue, membership.is_changed) = (false, None, true);
             self.changed.push_back(key);
         }

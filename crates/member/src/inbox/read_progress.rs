@@ -1,9 +1,10 @@
 //! Estimates how far each subscriber has read. A delivered message may still wait in a socket, a library's window or a
 //! queue, behind the messages of other groups. Only the ack of a later delivery shows that its holder has passed it.
 
+use super::Inbox;
 use super::membership::Membership;
 use super::table::{Key, MembershipTable};
-use listcast_group::{EventSink, Sequence, SubscriberId};
+use listcast_group::{EventSink, GroupName, Sequence, SubscriberId};
 use listcast_wire::Time;
 use rustc_hash::FxHashMap;
 
@@ -56,21 +57,37 @@ impl ReadProgress {
         }
     }
 
-    /// Returns when `holder` has reached the first unacknowledged message of `membership`, or else its last ack. Without
-    /// a `holder`, any subscriber may have had that message, so the latest estimate counts.
+    /// Returns when `holder` has reached the first unacknowledged message of `membership`, or else its last ack.
     pub fn estimate_read_time(&self, holder: Option<SubscriberId>, membership: &Membership) -> Time {
-        let positions = self.positions.iter().filter(|(other, _)| holder.is_none() || **other == holder);
-        let read_times = positions.map(|(_, &ReadPosition { ack_time, delivery_time })| {
-            ack_time.min(membership.progress_time + (ack_time - delivery_time))
-        });
-        read_times.fold(membership.progress_time, Time::max)
+        let ReadPosition { ack_time, delivery_time } = self.positions.get(&holder).copied().unwrap_or_default();
+        ack_time.min(membership.progress_time + (ack_time - delivery_time)).max(membership.progress_time)
     }
 
-    /// Rewinds `membership`, which keeps the progress of its wait in the buffers of its former holder.
-    pub fn rewind_membership(&self, membership: &mut Membership, cursor: Option<Sequence>) {
+    /// Returns whether `holder` still works through the messages before the first unacknowledged one of `membership`: it
+    /// has acknowledged only such, and has since paused for less time than it has worked.
+    pub fn is_awaiting_turn(&self, now: Time, holder: Option<SubscriberId>, membership: &Membership) -> bool {
+        self.positions.get(&holder).is_some_and(|&ReadPosition { ack_time, delivery_time }| {
+            delivery_time <= membership.progress_time && now - ack_time < ack_time - membership.progress_time
+        })
+    }
+
+    fn keep_progress(&self, holder: SubscriberId, membership: &mut Membership) {
         if membership.acknowledged.sequence < membership.delivered.sequence {
-            membership.progress_time = self.estimate_read_time(None, membership);
+            membership.progress_time = self.estimate_read_time(Some(holder), membership);
         }
-        membership.rewind(cursor);
+    }
+}
+
+impl Inbox {
+    pub fn keep_group_progress(&mut self, holder: SubscriberId, group: &GroupName) {
+        if let Some(key) = self.table.find_key(group.as_str()) {
+            self.read_progress.keep_progress(holder, &mut self.table.entries[key]);
+        }
+    }
+
+    pub fn keep_prefix_progress(&mut self, holder: SubscriberId, prefix: &str) {
+        let memberships = self.table.entries.iter_mut().filter(|(_, next)| next.name.as_str().starts_with(prefix));
+        memberships.for_each(|(_, membership)| self.read_progress.keep_progress(holder, membership));
+        self.read_progress.positions.remove(&Some(holder));
     }
 }

@@ -2,8 +2,9 @@
 //!
 //! Reports are not answered, so a group with a target sends its ack with a fetch, whose answer shows `saved`.
 
-use super::acks::{NO_SUBSCRIBER, refuse_sequence};
+use super::acks::{AckSource, NO_SUBSCRIBER, refuse_sequence};
 use super::table::Key;
+use super::team_acks::{Authorization, refuse_token};
 use super::{Inbox, Notice};
 use listcast_directory::Context;
 use listcast_group::{
@@ -22,6 +23,8 @@ const ROUND_TOKEN: u64 = u64::MAX;
 struct DurableAck {
     key: Key,
     ack: (Sequence, EventId),
+    source: AckSource,
+    start_time: Time,
     deadline: Time,
     /// Whether the status that the group waits for was requested before the ack, and so cannot prove it invalid.
     follows_status_request: bool,
@@ -89,15 +92,20 @@ fn are_all_saved(targets: &BTreeMap<(Key, u64), Option<Position>>, keys: &mut Ve
 }
 
 impl Inbox {
-    /// Applies an ack, and gives a result with `token` once that is saved. The ack outlives `deadline`.
+    /// Applies an ack, and gives a result with `token` once that is saved. The ack outlives the timeout of `request`.
     pub fn ack_durably(
         &mut self,
         context: &Context,
         token: u64,
-        deadline: Time,
-        group: &GroupName,
+        request: &Request,
         (sequence, event_id): (Sequence, EventId),
     ) {
+        let (now, group, deadline) = (context.now, &request.group, context.now + request.timeout);
+        let token_id = request.token_id.filter(|_| context.directory.is_version_6_active());
+        let source = AckSource { subscriber: NO_SUBSCRIBER, token_id };
+        if let Err(error) = self.acks.check_capacity() {
+            return self.waits.results.push_back((token, Err(error)));
+        }
         let key = self.table.find_or_insert_key(group);
         let membership = &mut self.table.entries[key];
         let (ack, is_outdated) = ((membership.extend_ack(sequence, event_id), event_id), membership.is_outdated());
@@ -106,11 +114,12 @@ impl Inbox {
             && !membership.lacks_status()
             && !is_outdated
             && membership.resolve_sequence(ack.0) <= membership.head
-            && event_id <= membership.status_index;
+            && event_id <= membership.status_index
+            && self.acks.token_lease.authorize_ack(context, token_id, now) == Authorization::Granted;
         if is_verified {
-            self.ack(context, NO_SUBSCRIBER, group.as_str(), ack);
+            self.ack(context, source, group.as_str(), ack);
         } else {
-            self.defer_ack(NO_SUBSCRIBER, key, ack);
+            self.defer_ack(now, source, key, ack);
             if !is_outdated {
                 self.require_current_status(key);
             }
@@ -125,7 +134,10 @@ impl Inbox {
             return self.waits.results.push_back((token, Ok(Response::Acked { sequence })));
         }
         self.waits.targets.insert((key, token), is_verified.then_some(membership.acknowledged));
-        self.waits.durable_acks.insert(token, DurableAck { key, ack, deadline, follows_status_request: is_outdated });
+        self.waits.durable_acks.insert(
+            token,
+            DurableAck { key, ack, source, start_time: now, deadline, follows_status_request: is_outdated },
+        );
         self.waits.deadlines.set(token, deadline);
         self.mark_changed(key);
     }
@@ -160,10 +172,16 @@ impl Inbox {
             let (membership, (sequence, event_id)) = (&mut self.table.entries[key], durable_ack.ack);
             let (resolved_sequence, head) = (membership.resolve_sequence(sequence), membership.head);
             let is_valid = membership.has_intervals() && resolved_sequence <= head;
-            if std::mem::take(&mut durable_ack.follows_status_request)
-                && !(is_valid && event_id <= membership.status_index)
+            let DurableAck { source, start_time, .. } = *durable_ack;
+            let authorization = self.acks.token_lease.authorize_ack(context, source.token_id, start_time);
+            if let Authorization::Revoked(id) = authorization {
+                self.waits.remove_durable_ack(token);
+                self.waits.results.push_back((token, Err(refuse_token(id))));
+            } else if (std::mem::take(&mut durable_ack.follows_status_request)
+                && !(is_valid && event_id <= membership.status_index))
+                || authorization == Authorization::Pending
             {
-                self.defer_ack(NO_SUBSCRIBER, key, (sequence, event_id));
+                self.defer_ack(start_time, source, key, (sequence, event_id));
                 self.require_current_status(key);
             } else if is_valid {
                 self.apply_ack(context, key, (resolved_sequence, event_id));
@@ -176,7 +194,7 @@ impl Inbox {
                     self.waits.results.push_back((token, Err(error)));
                 } else {
                     let request = Request::new(membership.name.clone(), Operation::Ack { sequence, event_id });
-                    self.waits.void_acks.push((token, Request { timeout, ..request }));
+                    self.waits.void_acks.push((token, Request { timeout, token_id: source.token_id, ..request }));
                 }
             }
         }

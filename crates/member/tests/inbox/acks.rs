@@ -1,9 +1,9 @@
 //! Invalid cursors and acks, confirmed acks, and the report of a stalled application.
 
 use crate::harness::*;
-use listcast_group::Position;
 use listcast_group::delivery::{BehindMask, Broadcast, Report, ReportMode, SizeClass};
 use listcast_group::protocol::Interval;
+use listcast_group::{Position, SubscriberId};
 use listcast_member::Notice;
 use std::time::Duration;
 
@@ -42,6 +42,7 @@ fn ack_beyond_the_last_sequence_is_refused_and_has_no_effect() {
     for mut harness in [false, true].map(create_member) {
         harness.ack(0, 2, 0);
         harness.ack(0, 5, 0);
+        harness.ack(0, 6, 0);
         harness.answer_fetches();
         assert_eq!(harness.take_error_message(), r#"the ack 5 of group "group-0" is beyond its last sequence 3"#);
         harness.set_status(0, 6, &[Interval::open(1, 1)]);
@@ -222,6 +223,7 @@ fn new_subscription_keeps_the_progress_of_the_wait_in_the_buffers_of_the_old_one
     harness.advance_time(2 * RETENTION);
     harness.ack(2, 1, 0);
     harness.read_events();
+    harness.call_member(|member, _, _| member.keep_prefix_progress(SubscriberId(1), ""));
     harness.call_member(|member, _, _| member.unsubscribe(SUBSCRIBER));
     harness.subscribe(None);
     harness.read_events();

@@ -59,6 +59,7 @@ fn messages_after_a_long_range_without_any_are_fetched() {
         batch,
         lost_range: None,
         other_readers: None,
+        tenancy: None,
     }]));
     assert!(run_until_delivered(&mut harness, 6).0 <= 2);
 }
@@ -75,7 +76,8 @@ fn rest_of_a_short_answer_is_fetched_although_later_parts_are_lost() {
                 let through = fetch.through.min(fetch.after + 3).min(message_count).max(fetch.after);
                 let lost_range = (fetch.after >= message_count).then_some((fetch.after + 1, fetch.through));
                 let (status, batch) = (harness.statuses[&get_group(0)].clone(), create_batch(fetch.after, through));
-                let answer = FetchAnswer { id: fetch.id, status, batch, lost_range, other_readers: None };
+                let answer =
+                    FetchAnswer { id: fetch.id, status, batch, lost_range, other_readers: None, tenancy: None };
                 harness.deliver_message(ToMember::Answers(vec![answer]));
             }
         }
@@ -307,7 +309,14 @@ fn answer_is_multicast_to_the_other_readers_and_their_multicasts_are_not_fetched
     assert_eq!(fetch.missing_ranges, [(fetch.after + 1, 1000)]);
     let (batch, readers) = (create_batch(fetch.after, fetch.through), DestinationSet::new(1, vec![PeerIndex(7)]));
     let body = listcast_wire::encode(&Broadcast::Repair(get_group(0), batch.clone()));
-    let answer = FetchAnswer { id: fetch.id, status, batch, lost_range: None, other_readers: Some(readers.clone()) };
+    let answer = FetchAnswer {
+        id: fetch.id,
+        status,
+        batch,
+        lost_range: None,
+        other_readers: Some(readers.clone()),
+        tenancy: None,
+    };
     harness.deliver_message(ToMember::Answers(vec![answer]));
     assert_eq!(harness.multicasts, [(readers, Lane::Backlog, body)]);
     let repair = Broadcast::Repair(get_group(0), create_batch(300, 900));

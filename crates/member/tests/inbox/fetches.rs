@@ -152,6 +152,7 @@ fn replaced_messages_of_a_compact_group_are_skipped_without_a_gap() {
         batch,
         lost_range: None,
         other_readers: None,
+        tenancy: None,
     }]));
     assert_eq!(harness.read_events(), ["3", "6", "8", "9"]);
 }

@@ -7,7 +7,7 @@ use listcast_group::delivery::{
 };
 use listcast_group::protocol::{Call, Interval, Message, ToMember, ToShard};
 use listcast_group::{EventRef, EventSink, GroupName, Position, Sequence, SubscriberId};
-use listcast_member::{Member, MemberOutput, Notice};
+use listcast_member::{AckSource, Member, MemberOutput, Notice};
 use listcast_wire::{DestinationSet, Endpoint, Lane, PeerId, PeerIndex, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -74,6 +74,8 @@ pub struct Harness {
     pub network: NetworkConditions,
     pub multicasts: Vec<(DestinationSet, Lane, bytes::Bytes)>,
     pub checks_invariants: bool,
+    /// The revision of the primary's tokens, and the version of its directory.
+    pub primary_tenancy: Option<(u64, u64)>,
     now: Time,
 }
 
@@ -115,6 +117,7 @@ impl Harness {
             network: NetworkConditions::UNMEASURED,
             multicasts: Vec::new(),
             checks_invariants: false,
+            primary_tenancy: None,
             now: Time(0),
         };
         harness.subscribe(None);
@@ -182,7 +185,15 @@ impl Harness {
 
     pub fn ack(&mut self, number: usize, sequence: Sequence, event_id: u64) {
         let group = get_group(number);
-        self.call_member(|member, context, _| member.ack(context, SUBSCRIBER, group.as_str(), sequence, event_id));
+        self.call_member(|member, context, _| {
+            member.ack(
+                context,
+                AckSource { subscriber: SUBSCRIBER, token_id: None },
+                group.as_str(),
+                sequence,
+                event_id,
+            )
+        });
     }
 
     /// Changes the state of the shard, without telling the member.
@@ -265,6 +276,7 @@ impl Harness {
                 batch: batch.unwrap_or_default(),
                 lost_range: None,
                 other_readers: None,
+                tenancy: self.primary_tenancy.filter(|_| fetch.needs_commit),
             }
         };
         let answers: Vec<_> = std::mem::take(&mut self.fetches).into_iter().map(create_answer).collect();

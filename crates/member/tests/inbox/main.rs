@@ -8,3 +8,4 @@ mod harness;
 mod lag;
 mod membership_events;
 mod skips;
+mod team_acks;

@@ -2,7 +2,7 @@
 
 use super::Peer;
 use listcast_group::{ErrorCode, EventId, GroupName, OperationError, Sequence, SubscriberId};
-use listcast_member::{AbsenceState, Notice};
+use listcast_member::{AbsenceState, AckSource, Notice, UnsavedAck};
 use listcast_wire::Time;
 use std::time::Duration;
 
@@ -56,6 +56,16 @@ impl Peer {
         self.get_member_roles_mut().member.resume_group(group, true);
     }
 
+    /// See [`listcast_member::Member::keep_group_progress`].
+    pub fn keep_group_progress(&mut self, holder: SubscriberId, group: &GroupName) {
+        self.get_member_roles_mut().member.keep_group_progress(holder, group);
+    }
+
+    /// See [`listcast_member::Member::keep_prefix_progress`].
+    pub fn keep_prefix_progress(&mut self, holder: SubscriberId, prefix: &str) {
+        self.get_member_roles_mut().member.keep_prefix_progress(holder, prefix);
+    }
+
     /// Returns whether `sequence` is above the last one in this process's status of `group`.
     pub fn is_beyond_head(&self, group: &GroupName, sequence: Sequence) -> bool {
         self.get_member_roles().member.is_beyond_head(group, sequence)
@@ -82,20 +92,25 @@ impl Peer {
     }
 
     /// Acknowledges the messages of `group` up to `sequence` and its membership events up to `event_id`, and replicates
-    /// that later. A refusal becomes a [`Notice`] for `subscriber`.
+    /// that later. A refusal becomes a [`Notice`].
     pub fn record_ack(
         &mut self,
         now: Time,
-        subscriber: SubscriberId,
+        source: AckSource,
         group: &GroupName,
         sequence: Sequence,
         event_id: EventId,
     ) {
         match self.open_roles(now) {
-            (roles, Some(context)) => roles.member.ack(&context, subscriber, group.as_str(), sequence, event_id),
+            (roles, Some(context)) => roles.member.ack(&context, source, group.as_str(), sequence, event_id),
             (_, None) => {
                 let error = create_admission_error();
-                self.notices.push_back(Notice::AckRefused { subscriber, group: group.clone(), sequence, error });
+                self.notices.push_back(Notice::AckRefused {
+                    subscriber: source.subscriber,
+                    group: group.clone(),
+                    sequence,
+                    error,
+                });
             }
         }
     }
@@ -123,7 +138,7 @@ impl Peer {
     }
 
     /// Returns the acks that are not known to be replicated, as arguments of [`Self::record_ack`].
-    pub fn list_unsaved_acks(&self) -> Vec<(GroupName, Sequence, EventId)> {
+    pub fn list_unsaved_acks(&self) -> Vec<UnsavedAck> {
         self.get_member_roles().member.list_unsaved_acks()
     }
 

@@ -84,6 +84,13 @@ impl MemberQueries {
 }
 
 impl Server<'_> {
+    /// Returns the value of [`ConfirmedMembers::tenancy`].
+    pub(super) fn get_tenancy_revision(&self) -> Option<(u64, listcast_wire::DirectoryVersion)> {
+        let directory = self.context.directory;
+        Some((directory.tenancy().revision(), directory.version()))
+            .filter(|&(revision, _)| revision > 0 && directory.is_version_6_active())
+    }
+
     pub(super) fn handle_member_query(&mut self, (from, caller): (Endpoint, PeerId), query: MemberQuery) {
         let (now, name) = (self.context.now, &query.group);
         // The sender repeats the query.
@@ -108,10 +115,8 @@ impl Server<'_> {
                     .iter_members()
                     .filter_map(|member| member.find_live_endpoint(self.context.directory))
                     .collect();
-                let directory = self.context.directory;
                 let members = ConfirmedMembers {
-                    tenancy: Some((directory.tenancy().revision(), directory.version()))
-                        .filter(|&(revision, _)| revision > 0 && directory.is_version_6_active()),
+                    tenancy: self.get_tenancy_revision(),
                     destinations: share_relays(destinations, name, now),
                     log_index: self.log.get_last_index(),
                     may_send: group.get_settings().is_public

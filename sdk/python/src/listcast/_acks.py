@@ -4,6 +4,7 @@ import logging
 import secrets
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 from ._connection import Connection
 from ._errors import RefusedError
@@ -12,6 +13,38 @@ from ._progress import GroupProgress
 
 LOGGER = logging.getLogger("listcast")
 MAX_FLUSH_GROUP_COUNT = 10_000
+
+
+@dataclass(slots=True)
+class AbsenceCounts:
+    """Counts the unacknowledged `long_absence` events.
+
+    An ack names none, so a node that has restarted would take the ack of an obsolete one, which is from before that,
+    for the ack of its own.
+    """
+
+    current_count: int = 0
+    obsolete_count: int = 0
+    # The obsolete ones that the subscription has yet to return.
+    buffered_obsolete_count: int = 0
+
+    def handle_restart(self, buffered_count: int) -> None:
+        self.obsolete_count += self.current_count
+        self.current_count, self.buffered_obsolete_count = 0, buffered_count
+
+    def record_event(self) -> None:
+        if self.buffered_obsolete_count:
+            self.buffered_obsolete_count -= 1
+            self.obsolete_count += 1
+        else:
+            self.current_count += 1
+
+    def record_ack(self) -> bool:
+        """Takes the ack of the oldest event, and returns whether the node must get it."""
+        is_current = not self.obsolete_count and self.current_count > 0
+        self.obsolete_count = max(self.obsolete_count - 1, 0)
+        self.current_count -= is_current
+        return is_current
 
 
 class AckTable:
@@ -23,6 +56,7 @@ class AckTable:
         self.subscriber_id = secrets.randbits(63)
         # The first refusal of an ack.
         self.error: RefusedError | None = None
+        self.absences = AbsenceCounts()
         self.is_flush_due = False
         self.unsent_releases: set[str] = set()
         self._ids = ids
@@ -58,7 +92,7 @@ class AckTable:
         """The group of `long_absence` is None. Its ack is never repeated, because it could confirm a later notice."""
         self._version += 1
         if group is None:
-            self._unsent_absence_ack_count += 1
+            self._unsent_absence_ack_count += self.absences.record_ack()
             return
         progress = self.groups[group]
         progress.mark_event(event_id)

@@ -52,6 +52,7 @@ class Call:
     # The time for which a request for receipts may wait in addition to `timeout`.
     wait: float | None
     attempt_count: int = 0
+    handle_unknown_outcome: Callable[[], None] | None = None
 
     @property
     def has_effect(self) -> bool:
@@ -223,9 +224,11 @@ class CallTable:
         self._fail_call(call_id, error_type(code, message))
 
     def _fail_call(self, call_id: int, error: OperationError) -> None:
-        future = self._remove_call(call_id).future
-        if not future.done():
-            future.set_exception(error)
+        call = self._remove_call(call_id)
+        if call.handle_unknown_outcome and isinstance(error, UnknownOutcomeError):
+            call.handle_unknown_outcome()
+        if not call.future.done():
+            call.future.set_exception(error)
 
     def _remove_call(self, call_id: int) -> Call:
         call = self._calls.pop(call_id)

@@ -305,7 +305,7 @@ class Client:
         *,
         prefix: str = "",
         member: str | None = None,
-        sort: Literal["name", "backlog", "rate"] = "name",
+        sort: Literal["name", "backlog", "owed", "rate"] = "name",
         after: str | None = None,
         limit: int = 1000,
         timeout: float | None = None,

@@ -54,6 +54,8 @@ class Driver:
         self._ids = itertools.count(HELLO_ID + 1)
         self._calls = CallTable(limits, self.schedule_flush)
         self._acks = AckTable(self._ids)
+        # That of the last session that the node issued.
+        self._incarnation: str | None = None
         self._connection: Connection | None = connection
         # The last subscription.
         self._inbox: Inbox | None = None
@@ -242,9 +244,11 @@ class Driver:
         call = self._insert_call(
             future, timeout, deadline, "idempotent", command, lambda _: self._confirm_ack(group, sequence)
         )
-        if call is not None and self._acks.mark_processed(group, 0, sequence):
-            # The ack table also writes it, so it may take effect even if this call is never written.
+        if call is not None:
+            # The ack table writes it now or after an unknown outcome, even if this call is never written.
             call.attempt_count += 1
+            if not self._acks.mark_processed(group, 0, sequence):
+                call.handle_unknown_outcome = partial(self._apply_ack, group, 0, sequence)
 
     def _resolve_timeout(self, timeout: float | None) -> float:
         if timeout is not None and not isinstance(timeout, (int, float)):
@@ -467,6 +471,9 @@ class Driver:
             self._fail_permanently(RefusedError("invalid_request", message))
             return
         self._session = self._session or json.encode(result.session)
+        if (incarnation := str(result.session).partition("-")[0]) != self._incarnation:
+            self._incarnation = incarnation
+            self._acks.absences.handle_restart(self._inbox.count_absences() if self._inbox else 0)
         self._set_state("connected", None)
         self.schedule_flush()
 

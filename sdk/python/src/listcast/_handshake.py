@@ -96,9 +96,12 @@ async def open_connection(target: Target, timeout: float) -> Connection:
 
 def create_ssl_context(credentials: Credentials) -> ssl.SSLContext:
     try:
-        return ssl.create_default_context(cafile=credentials.ca_file)
+        context = ssl.create_default_context(cafile=credentials.ca_file)
     except OSError as error:
         raise RefusedError("invalid_request", f"cannot read the CA file {credentials.ca_file}: {error}") from error
+    # A trusted certificate need not be a root.
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    return context
 
 
 async def request_upgrade(

@@ -32,6 +32,7 @@ class Inbox:
         # Whether the application has left its `async for` loop, so that the next `subscribe` may replace it.
         self.is_abandoned = False
         self._acks = acks
+        acks.absences.buffered_obsolete_count = 0
         self._acks_membership_events = limits.acks_membership_events
         self._phase: Literal["unsent", "requested", "active", "ended"] = "unsent"
         self._window_bytes = max(limits.subscription_window_bytes, 2)
@@ -52,6 +53,9 @@ class Inbox:
     @property
     def is_credit_due(self) -> bool:
         return 2 * self._consumed_bytes >= self._window_bytes
+
+    def count_absences(self) -> int:
+        return sum(isinstance(event, LongAbsence) for event in self._events)
 
     def write_commands(self, connection: Connection) -> None:
         """Writes the subscribe command or a due credit grant. It must follow the writing of releases."""
@@ -127,6 +131,7 @@ class Inbox:
     def _record_event(self, event: Event | LeftConfirmed) -> Event | None:
         """Returns `event`, unless it is only for the library, or a shared subscription repeats it after a reconnect."""
         if isinstance(event, LongAbsence):
+            self._acks.absences.record_event()
             if self._acks_membership_events:
                 self._acks.ack_event(None, 0)
             return event

@@ -27,9 +27,9 @@ pub struct ListArguments {
     /// List only the groups of this member: a peer ID or `self`
     #[arg(long, env = "LISTCAST_MEMBER", value_name = "PEER")]
     member: Option<PeerArgument>,
-    /// The order: by name, the largest backlog first, or the most sends per second first
+    /// The order: by name, or first the most stored bytes (backlog), the most bytes that members are owed, or the most sends per second
     #[arg(long, env = "LISTCAST_SORT", default_value = "name")]
-    #[arg(value_parser = PossibleValuesParser::new(["name", "backlog", "rate"]).try_map(parse_order))]
+    #[arg(value_parser = PossibleValuesParser::new(["name", "backlog", "owed", "rate"]).try_map(parse_order))]
     sort: GroupOrder,
     /// Print at most this many groups
     #[arg(long, env = "LISTCAST_LIMIT", value_name = "N")]

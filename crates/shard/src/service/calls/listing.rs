@@ -96,7 +96,7 @@ impl Server<'_> {
             let is_selected = name.as_str().starts_with(&query.prefix)
                 && query.member.is_none_or(|peer| group.find_member(peer).is_some())
                 && (group.lifecycle == Lifecycle::Live
-                    || (order == GroupOrder::Backlog && sizes.get_stored_bytes() > 0));
+                    || (matches!(order, GroupOrder::Backlog | GroupOrder::Owed) && sizes.get_stored_bytes() > 0));
             if !is_selected || self.is_misplaced(name) {
                 continue;
             }
@@ -109,6 +109,7 @@ impl Server<'_> {
                 history_bytes: group.compute_history_bytes().min(sizes.retained_bytes),
                 idempotency_key_bytes: sizes.key_bytes,
                 is_deleted: group.lifecycle != Lifecycle::Live,
+                owed_bytes: (order == GroupOrder::Owed).then(|| group.compute_owed_bytes()),
                 send_rate: (order == GroupOrder::Rate)
                     .then(|| self.measure_send_rate(*start_time, name, group).unwrap_or(0)),
             };

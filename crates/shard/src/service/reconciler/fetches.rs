@@ -31,6 +31,7 @@ pub(super) struct PendingAnswer {
     /// The member's status at the start of the read.
     status: GroupStatus,
     other_readers: Option<DestinationSet>,
+    needs_commit: bool,
 }
 
 #[derive(Default)]
@@ -137,7 +138,14 @@ impl Server<'_> {
         // Saved messages do not yield to an excess of new ones.
         let is_backlog =
             fetch.is_backlog && !self.service.credit.is_saturated(self.context.now) && !self.is_fan_out_behind(name);
-        let mut answer = PendingAnswer { process, id: fetch.id, is_backlog, status, other_readers: None };
+        let mut answer = PendingAnswer {
+            process,
+            id: fetch.id,
+            is_backlog,
+            status,
+            other_readers: None,
+            needs_commit: fetch.needs_commit,
+        };
         let Some(mut range) = range.filter(|_| fetch.max_bytes > 0) else {
             self.queue_answer(answer, MessageBatch::default(), None);
             return Some(());
@@ -156,10 +164,11 @@ impl Server<'_> {
         batch: MessageBatch,
         lost_range: Option<(Sequence, Sequence)>,
     ) {
-        let PendingAnswer { process, id, is_backlog, status, other_readers } = answer;
+        let PendingAnswer { process, id, is_backlog, status, other_readers, needs_commit } = answer;
+        let tenancy = self.get_tenancy_revision().filter(|_| needs_commit);
         let other_readers = other_readers.filter(|_| batch.after < batch.through);
         self.environment.statistics.shared_answer_count += u64::from(other_readers.is_some());
-        let answer = FetchAnswer { id, status, batch, lost_range, other_readers };
+        let answer = FetchAnswer { id, status, batch, lost_range, other_readers, tenancy };
         self.service.reconciler.fetches.answer_bytes += get_answer_bytes(&answer);
         self.service.reconciler.fetches.answers.get_or_insert(process)[usize::from(is_backlog)].push(answer);
     }

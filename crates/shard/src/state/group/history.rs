@@ -145,6 +145,17 @@ impl Group {
         self.iter_releasable_history(None).map(|(_, byte_count)| byte_count).sum()
     }
 
+    /// Returns the size of the messages that somebody is owed. It scans the recipients.
+    pub fn compute_owed_bytes(&self) -> u64 {
+        let compute_range_bytes = |(first, last): SequenceRange| {
+            let keyed_sizes =
+                self.get_compaction().into_iter().flat_map(|compaction| compaction.sizes.range(first..=last));
+            let spanned_bytes: u64 = self.backlog.iter_parts((first, last)).map(|part| part.byte_count).sum();
+            spanned_bytes + keyed_sizes.map(|(_, &size)| u64::from(size)).sum::<u64>()
+        };
+        self.compute_owed_ranges().0.into_iter().filter(|(first, last)| first <= last).map(compute_range_bytes).sum()
+    }
+
     /// Returns the shortest start of [`Self::iter_releasable_history`] that frees `byte_count` bytes, or else all of it. It
     /// includes up to `slack_bytes` more.
     pub fn plan_release(&self, byte_count: u64, slack_bytes: u64, replaced: Option<Sequence>) -> Release {
