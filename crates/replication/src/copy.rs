@@ -48,7 +48,7 @@ pub(crate) struct ShardCopy<M> {
     /// Since when a hole among its uncommitted rows has kept a primary from passing them on.
     pub blocked_tail_since: Option<Time>,
     /// Whether this run started from an earlier run's checkpoint of the copy, and the write-ahead log has every change since.
-    pub has_legacy_checkpoint: bool,
+    pub is_replayable: bool,
     durability: Durability,
 }
 
@@ -91,7 +91,7 @@ impl<M: StateMachine> ShardCopy<M> {
             is_truncated: false,
             complete_checkpoint_count: Some(0),
             blocked_tail_since: None,
-            has_legacy_checkpoint: false,
+            is_replayable: false,
             durability: Durability::default(),
         }
     }
@@ -187,7 +187,7 @@ impl<M: StateMachine> ShardCopy<M> {
     pub fn reset_durability(&mut self, checkpoint_count: u64) {
         let durable_index = self.log.get_last_index();
         self.durability = Durability { durable_index, unsynced_batches: VecDeque::new(), checkpoint_count };
-        self.has_legacy_checkpoint &= checkpoint_count == 0;
+        self.is_replayable &= checkpoint_count == 0;
     }
 
     /// Makes the present state durable once `record_count` records of the write-ahead log are.
@@ -199,7 +199,7 @@ impl<M: StateMachine> ShardCopy<M> {
     /// Returns whether an earlier run may have left no room for a checkpoint. See `journal/bugs/bug-302-full-backups.md`
     /// and `journal/bugs/bug-1111-restored-members-fill-reserve.md`.
     pub fn may_lack_reserve(&self, environment: &Environment) -> bool {
-        self.has_legacy_checkpoint
+        self.is_replayable
             && environment.get_completed_checkpoint_count() == 0
             && environment.storage.get_health() == StorageHealth::Full
     }

@@ -1,12 +1,14 @@
 //! Observes the host's storage, so that the primaries learn in time when it is full or makes no progress.
 
 use crate::message::DiskReport;
-use listcast_storage::{ReadId, Storage};
+use listcast_storage::{KeyRange, ReadId, Storage};
 use listcast_wire::Time;
 use std::time::Duration;
 
 /// A storage has stalled if a read takes this long, or if it is congested for this long without completing a checkpoint.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// One failed read makes a device count as failing for up to 6 s, which must not move its replicas.
+const FAILING_READS_TIMEOUT: Duration = Duration::from_secs(10);
 /// An announcement costs a message per replica, so there is at most one in the longer of these times.
 const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
 const INTERVAL_PER_REPLICA: Duration = Duration::from_millis(1);
@@ -22,6 +24,10 @@ pub(crate) struct DiskWatch {
     /// While the storage is congested, its completed checkpoint count, and since when it has had that value.
     congestion: Option<(u64, Time)>,
     pub is_stalled: bool,
+    /// While reads of rows fail or hang, when `has_failed` is set.
+    failing_reads_deadline: Option<Time>,
+    /// Whether its copies cannot be read, and must move.
+    pub has_failed: bool,
     /// Rises whenever the condition has changed so much that idle shards must learn of it.
     pub announcement_count: u64,
     announced: Option<DiskReport>,
@@ -61,6 +67,10 @@ impl DiskWatch {
         self.move_deadline.get_or_insert(now + MOVE_REQUEST_DURATION);
     }
 
+    pub fn are_reads_stalled(&self, now: Time) -> bool {
+        self.timed_read.is_some_and(|(_, since)| since + STALL_TIMEOUT <= now)
+    }
+
     fn get_stall_deadline(&self) -> Option<Time> {
         self.timed_read.into_iter().chain(self.congestion).map(|(_, since)| since + STALL_TIMEOUT).min()
     }
@@ -79,6 +89,11 @@ impl DiskWatch {
         let congestion = self.congestion.filter(|(count, _)| *count == checkpoint_count);
         self.congestion = storage.is_congested().then(|| congestion.unwrap_or((checkpoint_count, now)));
         self.is_stalled = self.get_stall_deadline().is_some_and(|deadline| deadline <= now);
+        let are_reads_failing = self.are_reads_stalled(now)
+            || (!storage.get_holes().is_empty() && storage.are_reads_failing(&KeyRange::all().into()));
+        self.failing_reads_deadline =
+            are_reads_failing.then(|| self.failing_reads_deadline.unwrap_or(now + FAILING_READS_TIMEOUT));
+        self.has_failed = self.failing_reads_deadline.is_some_and(|deadline| deadline <= now);
         self.slow_deadline.take_if(|deadline| *deadline <= now);
         let report = self.create_report(storage);
         self.move_deadline = self.move_deadline.filter(|_| report.space.is_scarce());
@@ -97,6 +112,10 @@ impl DiskWatch {
         let stall_deadline = self.get_stall_deadline().filter(|_| !self.is_stalled);
         let announcement_time = self.is_announcement_due.then_some(self.next_announcement_time);
         let move_deadline = self.move_deadline.filter(|_| self.is_requesting_move);
-        [stall_deadline, announcement_time, move_deadline, self.slow_deadline].into_iter().flatten().min()
+        let failing_reads_deadline = self.failing_reads_deadline.filter(|_| !self.has_failed);
+        [stall_deadline, announcement_time, move_deadline, failing_reads_deadline, self.slow_deadline]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

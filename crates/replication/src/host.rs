@@ -347,6 +347,11 @@ impl<M: StateMachine> ReplicaHost<M> {
         self.state.has_refused_share || self.state.disk_watch.is_requesting_move
     }
 
+    /// Returns whether the disk has failed its reads for so long that the replicas must move.
+    pub fn has_failed_disk(&self) -> bool {
+        self.state.disk_watch.has_failed
+    }
+
     /// Returns whether this peer has had a role or a copy in any shard.
     pub fn has_replicas(&self) -> bool {
         !self.table.replicas.is_empty()

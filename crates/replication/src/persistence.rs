@@ -291,7 +291,7 @@ fn load_copies<M: StateMachine>(storage: &mut dyn Storage) -> Result<Vec<ShardCo
         let is_state_lost = !is_restored || lost_ranges.iter().any(|lost| lost.overlaps(&keys));
         copy.is_damaged = header.damage != Damage::None || is_state_lost;
         copy.is_truncated = header.damage == Damage::LogOnly && !is_state_lost;
-        copy.has_legacy_checkpoint = true;
+        copy.is_replayable = true;
         copy.advance_commit(header.commit_index);
         (copy.staged_index, copy.imported_index) = (header.staged_index, header.imported_index);
         copy

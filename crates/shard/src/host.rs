@@ -493,12 +493,12 @@ impl ShardHost {
         self.replicas.is_handed_over()
     }
 
-    /// Returns whether the storage can take more data of every group.
+    /// Returns whether the storage can take more data of every group. One whose writes or reads fail cannot.
     pub fn get_storage_health(&self) -> StorageHealth {
         let space = self.environment.storage.get_space();
         let is_full =
             space.used_bytes >= space.capacity_bytes || (self.replicas.is_limiting_shard() && space.is_scarce());
-        if is_full { StorageHealth::Full } else { StorageHealth::Healthy }
+        if is_full || self.replicas.has_failed_disk() { StorageHealth::Full } else { StorageHealth::Healthy }
     }
 
     /// Returns how much the storage holds, and may hold.

@@ -151,7 +151,7 @@ pub enum MaintenanceRequest {
     RepeatErasure(ErasedRows),
 }
 
-/// Dead rows whose bytes must leave the files. Those of a key that was discarded at every index are always included.
+/// Dead rows whose bytes must leave the files. The discarded ones are always included.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ErasedRows {
     /// Their keys, as far as those are known.

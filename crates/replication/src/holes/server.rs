@@ -10,7 +10,7 @@ use listcast_storage::{Partition, Read, ReadId, ReadResult, Region};
 use listcast_wire::{Endpoint, Lane};
 use std::collections::BTreeMap;
 
-/// Further requests are declined, and go to another holder.
+/// Further requests, and all while the reads hang, are declined, and go to another holder.
 const MAX_READ_COUNT: usize = 16;
 const MAX_URGENT_READ_COUNT: usize = 256;
 
@@ -38,8 +38,10 @@ impl RowServer {
         let RowRequest { request_id, is_urgent, accepts_incomplete, .. } = request;
         let requester = Requester { endpoint, shard, request_id, is_urgent, accepts_incomplete };
         let max_count = if request.is_urgent { MAX_URGENT_READ_COUNT } else { MAX_READ_COUNT };
+        let is_busy =
+            self.reads.len() >= max_count || environment.host.disk_watch.are_reads_stalled(environment.context.now);
         match find_served_region(environment, table, &request) {
-            Some(region) if self.reads.len() < max_count => {
+            Some(region) if !is_busy => {
                 _ = self.reads.insert(environment.storage.start_read(Read::Scan(region), RESPONSE_BYTES), requester)
             }
             region => requester.send_response(environment, None, region.is_some()),

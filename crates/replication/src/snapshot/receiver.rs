@@ -1,6 +1,6 @@
 //! The backup's end of a snapshot. Nothing of it reaches the storage before all of it has arrived.
 //!
-//! A checkpoint makes it durable. Where an earlier release has left no room for one, a record of the write-ahead log does.
+//! A checkpoint makes it durable. Where an earlier run has left no room for one, a record of the write-ahead log does.
 
 use super::imported_rows::{IMPORTED_ROW_INDEX, RowDigestReceiver};
 use super::{Item, STAGING_COST_BYTES, STEP_BYTES, Summary, compute_digest};
@@ -198,7 +198,7 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         let checkpoint_count = environment.host.scheduler.request_checkpoint();
         if let Some((record, old_copy)) = record.zip(logged_copy) {
             installed.await_record(environment.storage.append_record(&record));
-            (installed.has_legacy_checkpoint, environment.host.needs_sync) = (true, true);
+            (installed.is_replayable, environment.host.needs_sync) = (true, true);
             // The rows that have filled the old copy's holes still need a checkpoint.
             installed.complete_checkpoint_count = installed
                 .complete_checkpoint_count
@@ -261,6 +261,8 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         }
         let rows = self.rows.iter().filter(|row| row.index > kept_index);
         rows.for_each(|row| encode_into(&Item::Row(row.clone()), &mut bytes));
+        let required_rows = self.required_rows.iter().filter(|row| row.index > kept_index);
+        required_rows.for_each(|row| encode_into(&Item::RequiredRow(row.clone()), &mut bytes));
         encode_into(&Item::End(summary.clone()), &mut bytes);
         let batch = Batch { previous, epoch: previous.epoch, entries: bytes.into() };
         Some(encode_log_record(self.shard, SNAPSHOT_MARKER, &batch))
@@ -279,7 +281,7 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         let state = receiver.take_state(&summary)?;
         (kept_index <= copy.get_last_index() && compute_state_digest(&state) == digest).then_some(())?;
         *copy = receiver.stage_copy(storage, state, summary, kept_index);
-        copy.has_legacy_checkpoint = true;
+        copy.is_replayable = true;
         Some(())
     }
 }

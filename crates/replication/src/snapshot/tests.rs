@@ -285,6 +285,28 @@ fn snapshot_on_a_disk_that_an_earlier_release_has_filled_is_durable_without_a_ch
     assert_eq!(Vec::from_iter(rows.iter().map(|row| row.index)), [1, 2, 6]);
 }
 
+#[test]
+fn snapshot_of_a_diverged_log_is_durable_without_a_checkpoint_after_any_start_on_a_full_disk() {
+    let [mut primary, mut backup] = [(); 2].map(|()| TestReplica::new(&[]));
+    primary.append_entries(1 << 41, &[[1, 1]]);
+    primary.append_entries(2 << 41, &[[3, 1]]);
+    backup.append_entries(1 << 41, &[[1, 1], [2, 1]]);
+    let copy = backup.copy.as_mut().unwrap();
+    while copy.stage_change(&mut backup.storage) {}
+    copy.stage_header(&mut backup.storage);
+    backup.storage.start_checkpoint();
+    restart_on_full_disk(&mut backup);
+
+    let sender = SnapshotSender::new(primary.copy.as_mut().unwrap(), 1, RequiredSpace::default());
+    transfer_snapshot(sender, &mut primary, &mut backup);
+    backup.storage.start_sync();
+    backup.storage.get_disk().complete_sync(u64::MAX);
+    restart_on_full_disk(&mut backup);
+    let [primary_copy, copy] = [primary.copy, backup.copy].map(Option::unwrap);
+    assert_eq!(copy.get_intact_position(), primary_copy.get_intact_position());
+    assert!(copy.state.records == primary_copy.state.records);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 

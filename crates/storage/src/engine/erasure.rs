@@ -15,6 +15,8 @@ pub(super) struct Erasure {
     pub staged_is_pending: Option<bool>,
     /// See [`crate::Storage::set_erasure_pending`].
     is_pending: bool,
+    /// Whether the segments with discarded rows have yet to be marked. An undone entry may have had a deleted payload.
+    has_unchecked_masks: bool,
     unchecked_regions: Vec<Region>,
     /// The regions for which segments are marked.
     regions: Vec<Region>,
@@ -46,8 +48,7 @@ impl<D: Directory> Engine<D> {
         if let Some(ErasedRows { keys, regions }) = self.erasure.staged_rows.take() {
             self.erasure.unchecked_keys.extend(keys);
             self.erasure.unchecked_regions.extend(regions);
-            let segments = self.manifest.tables[Table::Rows as usize].iter_mut();
-            segments.for_each(|next| next.needs_erasure |= has_dropped_keys(&next.masks));
+            self.erasure.has_unchecked_masks = true;
             self.compaction.is_requested = true;
         }
     }
@@ -56,6 +57,11 @@ impl<D: Directory> Engine<D> {
     /// its output could have a row that it has classified earlier.
     pub(super) fn check_erased_key(&mut self) -> bool {
         let segments = &mut self.manifest.tables[Table::Rows as usize];
+        if std::mem::take(&mut self.erasure.has_unchecked_masks) {
+            segments.iter_mut().for_each(|next| next.needs_erasure |= !next.masks.is_empty());
+            self.compaction.is_requested = true;
+            return true;
+        }
         if let Some(region) = self.erasure.unchecked_regions.pop() {
             segments.iter_mut().for_each(|next| next.needs_erasure |= region.overlaps(&next.segment.summary.region));
             self.erasure.regions.push(region);
@@ -95,6 +101,7 @@ impl Erasure {
     pub fn is_unfinished(&self, manifest: &Manifest) -> bool {
         self.is_pending
             || self.staged_rows.is_some()
+            || self.has_unchecked_masks
             || !(self.unchecked_keys.is_empty() && self.unchecked_regions.is_empty())
             || manifest.tables[Table::Rows as usize].iter().any(|next| next.needs_erasure)
     }

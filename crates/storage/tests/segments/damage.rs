@@ -192,6 +192,21 @@ fn full_storage_gives_up_a_block_that_stays_invalid_and_keeps_its_hole() {
 }
 
 #[test]
+fn erasure_removes_the_rows_of_undone_entries() {
+    let mut storage = create_storage();
+    (1..=20u8).for_each(|index| storage.put_row(&[index], index.into(), &[index; 20]));
+    storage.put_row(&[21], 21, b"undone payload");
+    storage.start_checkpoint();
+    storage.discard_rows(Region { keys: KeyRange::all(), indexes: 21..=u64::MAX });
+    storage.erase_rows(listcast_storage::ErasedRows { keys: vec![vec![22].into()], regions: Vec::new() });
+    storage.start_checkpoint();
+    storage.start_compaction();
+    while answer_request(&mut storage, |_, _| Liveness::Live) {}
+    let image = storage.get_disk().capture_image(listcast_storage::CrashOutcome::default());
+    assert!(image.contains_bytes(&[20; 20]) && !image.contains_bytes(b"undone payload"));
+}
+
+#[test]
 fn discarded_row_replaces_no_older_row_in_a_compaction() {
     let mut storage = create_storage();
     storage.put_row(b"name", 1, b"saved");

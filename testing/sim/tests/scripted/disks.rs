@@ -224,6 +224,39 @@ fn replica_whose_reads_fail_does_not_store_its_rows_again() -> TestResult {
 }
 
 #[test]
+fn replica_whose_reads_fail_moves_to_a_spare_host() -> TestResult {
+    for position in 0..2 {
+        let mut simulation = start_without_receiver(shrink_thresholds)?;
+        fill_backlog(&mut simulation, 200)?;
+        simulation.advance_time(SECOND * 20)?;
+        let failing_peer = list_replicas(&simulation)[position];
+        simulation.add_peer(true)?;
+        simulation.wait_until_healthy()?;
+        let faults = [Fault::SetDiskCondition(failing_peer, DiskCondition::FailingReads), Fault::Scrub(failing_peer)];
+        apply_faults(&mut simulation, faults)?;
+        simulation.advance_time(SECOND * 20)?;
+        assert_eq!(simulation.query_cluster_status(SENDER)?.unwrap().under_replicated_shard_count, 0);
+        assert_eq!(simulation.get_counter(failing_peer, "shard_groups"), 0);
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn backup_whose_reads_stall_delays_a_new_copy_by_one_timeout() -> TestResult {
+    let mut simulation = start_without_receiver(shrink_thresholds)?;
+    store_large_backlog(&mut simulation)?;
+    simulation.advance_time(SECOND * 20)?;
+    let replicas = list_replicas(&simulation);
+    simulation.apply_fault(Fault::SetDiskCondition(replicas[1], DiskCondition::StalledReads))?;
+    apply_faults(&mut simulation, [Fault::DamageDisk(replicas[2], DiskDamage::Erase), Fault::Start(replicas[2])])?;
+    simulation.advance_time(SECOND * 14)?;
+    let copied_bytes = simulation.get_counter(replicas[2], "shard_received_copy_bytes");
+    assert!(copied_bytes >= 2500 * PAYLOAD_BYTES as u64, "{copied_bytes} bytes are copied");
+    simulation.check_convergence()
+}
+
+#[test]
 fn primary_whose_reads_stall_hands_over_its_role() -> TestResult {
     let mut simulation = start_without_receiver(shrink_thresholds)?;
     fill_backlog(&mut simulation, 200)?;
