@@ -163,6 +163,7 @@ impl Server<'_> {
         !group.backlog.get_spans_after(0).is_empty()
             || group.get_former_member_count() > 0
             || group.has_deferred_purge()
+            || group.has_deferred_deletion()
             || group.get_release_clock(&self.state.header).is_some()
     }
 
@@ -259,7 +260,8 @@ impl Server<'_> {
         let delays =
             expiry_clock.into_iter().chain(group.get_release_clock(header)).map(|due| due.checked_sub(header.clock));
         let delay_millis = delays.map(|delay| delay.unwrap_or(retry_millis)).min();
-        let has_notice = group.has_deferred_purge() || group.iter_recipients().any(is_owed_notice);
+        let has_notice =
+            group.has_deferred_purge() || group.has_deferred_deletion() || group.iter_recipients().any(is_owed_notice);
         if let Some(delay_millis) = is_archiving_unfinished.then_some(SHORT_DELAY_MILLIS).or(delay_millis) {
             let max_millis = if has_notice { cluster_millis / 4 } else { u64::MAX };
             self.schedule_review(name, delay_millis.min(max_millis), period_millis);
@@ -303,6 +305,10 @@ impl Server<'_> {
             self.state.list_all_archived(name).into_iter().for_each(|locator| self.request_restore(locator, false));
             return false;
         }
+        if group.has_deferred_deletion() && self.has_restore_space(group.get_archived_member_count()) {
+            self.state.list_archived_members(name).into_iter().for_each(|locator| self.request_restore(locator, false));
+        }
+        let group = &self.state.groups[name];
         let can_archive = |recipient: &&Recipient| {
             group.can_archive(recipient, &self.state.header)
                 && (recipient.intervals.is_empty() || recipient.find_live_endpoint(self.context.directory).is_none())

@@ -187,9 +187,9 @@ impl ShardState {
             .map_or_else(Vec::new, |group| self.archive.list_group_locators(name, group.get_page_count(), true))
     }
 
-    /// Returns the locators of the archived members of the live group `name`, page by page.
+    /// Returns the locators of the archived members of `name`, page by page.
     pub fn list_archived_members(&self, name: &GroupName) -> Vec<Locator> {
-        let group = self.find_live_group(name).filter(|group| group.get_archived_member_count() > 0);
+        let group = self.groups.get(name).filter(|group| group.get_archived_member_count() > 0);
         let mut locators =
             group.map_or_else(Vec::new, |group| self.archive.list_group_locators(name, group.get_page_count(), false));
         locators.sort_unstable_by_key(|locator| locator.get_row_hash());

@@ -4,7 +4,7 @@ use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER, create_send};
 use crate::operations::{CALLER_ID, PERIOD, SECOND, create_absent_peer, create_ack};
 use crate::quotas::QUOTA_BYTES;
 use listcast_directory::Change;
-use listcast_group::{ErrorCode, GroupSettings, Operation, Response};
+use listcast_group::{CreateOptions, ErrorCode, GroupSettings, Operation, Response, SendOptions};
 
 const OFFLINE: u8 = OFFLINE_PEER.0[0];
 const MEMBER_COUNT: u64 = 4096;
@@ -70,9 +70,10 @@ fn full_disk_refuses_the_calls_that_would_restore_a_whole_group() {
     let mut harness = create_archived_members();
     take_free_space(&mut harness);
     let receipts = Operation::GetReceipts { sequence: 1, after: None, limit: 10, wait: Default::default() };
-    for operation in [Operation::Delete, Operation::ListMembers { after: None, limit: 10 }] {
-        assert_eq!(harness.call_group("chat", operation), Err(ErrorCode::StorageFull));
-    }
+    assert_eq!(
+        harness.call_group("chat", Operation::ListMembers { after: None, limit: 10 }),
+        Err(ErrorCode::StorageFull)
+    );
     let Ok(Response::Receipts(receipts)) = harness.call_group("chat", receipts) else { panic!("expected receipts") };
     assert_eq!((receipts.owed_count, receipts.acknowledged_count), (MEMBER_COUNT as u32, 0));
     harness.call_group("chat", Operation::DescribeBacklog).unwrap();
@@ -150,4 +151,37 @@ fn group_with_few_archived_members_is_deleted_on_a_full_disk() {
     let (mut harness, names) = create_small_groups(2000);
     assert_eq!(harness.call_group(&names[0], create_send()), Err(ErrorCode::StorageFull));
     names[..100].iter().for_each(|name| _ = harness.call_group(name, Operation::Delete).unwrap());
+}
+
+#[test]
+fn deletion_frees_the_values_of_a_compact_group_on_a_full_disk_without_restoring_its_members() {
+    let mut harness = Harness::new(PERIOD);
+    harness.disk.set_quota(Some(QUOTA_BYTES));
+    let members = Vec::from_iter((1..MEMBER_COUNT).map(create_absent_peer).chain([OFFLINE_PEER]));
+    let options = CreateOptions { is_compact: true, ..CreateOptions::default() }.into();
+    harness.call_group("chat", Operation::CreateWithOptions { members, options }).unwrap();
+    let set_value = |harness: &mut Harness, number: u64| {
+        let options = SendOptions { key: Some(number.to_string()), ..SendOptions::default() }.into();
+        harness.call_group("chat", Operation::SendWithOptions { payload: vec![1; 4000].into(), options }).unwrap();
+    };
+    (1..=200).for_each(|number| set_value(&mut harness, number));
+    harness.advance_time(2 * PERIOD);
+    set_value(&mut harness, 201);
+    take_free_space(&mut harness);
+    harness.disk.set_quota(Some(200_000));
+    assert_eq!(harness.call_group("chat", Operation::Delete), Ok(Response::Deleted { last_sequence: 201 }));
+    harness.advance_time(2 * SECOND);
+    assert!(harness.get_stored_bytes() < 200_000, "{} bytes are stored", harness.get_stored_bytes());
+    harness.restart_intact_host();
+    assert_eq!(harness.host.statistics().archived_recipients, MEMBER_COUNT);
+
+    harness.announce_arrival(OFFLINE);
+    let (status, sequences) = harness.fetch_backlog(OFFLINE, "chat");
+    assert_eq!((status.expired_through, sequences), (200, vec![201]));
+    assert!(!status.intervals[0].is_open());
+    let create = Operation::Create { members: Vec::new(), is_open: true };
+    assert_eq!(harness.call_group("chat", create.clone()), Err(ErrorCode::StorageFull));
+    harness.disk.set_quota(Some(8 * QUOTA_BYTES));
+    harness.call_group("chat", create).unwrap();
+    assert_eq!(harness.describe_group("chat").member_count, 0);
 }

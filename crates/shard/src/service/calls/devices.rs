@@ -38,6 +38,17 @@ pub(super) fn needs_last_sequence(operation: &Operation) -> bool {
     )
 }
 
+/// Returns whether `operation`, of a peer or a device, creates its group if that does not exist.
+pub(super) fn may_start_group(operation: &Operation) -> bool {
+    let Operation::Device(call) = operation else { return operation.may_create_group() };
+    matches!(
+        call.action,
+        DeviceAction::Create
+            | DeviceAction::Join { creates_group: true }
+            | DeviceAction::Rejoin { creates_group: true }
+    )
+}
+
 /// Returns the archived recipients that the devices' `operation` on `name` concerns.
 pub(super) fn list_device_locators(state: &ShardState, name: &GroupName, operation: &Operation) -> Vec<Locator> {
     match operation {

@@ -46,7 +46,8 @@ impl Server<'_> {
             (member.has_gap() || counter.count_owed(member) > 0)
                 && member.find_live_endpoint(self.context.directory).is_none()
         };
-        let absent_member_count = group.get_archived_member_count() + group.iter_members().filter(is_absent).count();
+        let absent_member_count =
+            group.get_member_count() - group.iter_members().filter(|next| !is_absent(next)).count();
         let holders = group.iter_recipients().map(|recipient| (counter.count_owed(recipient), recipient));
         let view = self.service.archive_views.find_view(name).filter(|_| group.may_have_archived_holders());
         let archived_holders = view.into_iter().flat_map(|view| view.iter_holders(&counter, &self.state.header));

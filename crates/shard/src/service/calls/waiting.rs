@@ -3,7 +3,7 @@
 
 use super::ReceivedCall;
 use super::decisions::get_protected_sequence;
-use super::devices::{list_device_locators, needs_last_sequence};
+use super::devices::{list_device_locators, may_start_group, needs_last_sequence};
 use crate::service::Server;
 use crate::state::archive::Locator;
 use crate::state::call_history::CallStatus;
@@ -11,7 +11,6 @@ use crate::state::entry::MAX_COUNTER;
 use crate::state::group::{Group, KeyOrigin};
 use crate::state::rows::{self, IndexedSend};
 use bytes::Bytes;
-use listcast_group::protocol::Call;
 use listcast_group::{GroupName, Operation, Sequence};
 use listcast_storage::{Read, ReadId, ReadResult};
 use listcast_wire::{PeerId, Threshold, ThresholdKind, decode};
@@ -142,8 +141,7 @@ impl Server<'_> {
         while locators.pop_if(|locator| !self.state.archive.contains(*locator)).is_some() {}
         received.prerequisites.lacks_space = false;
         if self.state.archive.len() > 0 && (locators.is_empty() || self.update_restore_allowance() == 0) {
-            let needed_locators =
-                self.list_needed_locators(received).or_else(|| self.list_deleted_members(&received.call));
+            let needed_locators = self.list_needed_locators(received);
             let needed_locators = needed_locators.filter(|all| all.is_empty() || self.update_restore_allowance() > 0);
             received.prerequisites.lacks_space = needed_locators.is_none();
             locators = needed_locators.unwrap_or_default();
@@ -225,14 +223,6 @@ impl Server<'_> {
         self.poll_recipients(received)
     }
 
-    /// Returns the archived members of the group that `call` deletes, if they fit into a full disk's overdraft. Nothing else
-    /// frees the values of a compact group.
-    fn list_deleted_members(&mut self, call: &Call) -> Option<Vec<Locator>> {
-        let group = self.state.groups.get(&call.group).filter(|_| call.operation == Operation::Delete)?;
-        let needed_count = group.get_archived_member_count() + self.service.restores.get_queued_count();
-        (needed_count as u64 <= self.update_restore_allowance()).then(|| self.state.list_archived_members(&call.group))
-    }
-
     /// Returns `None` if the call needs a whole group's or peer's recipients, and those do not fit into the free space.
     fn list_needed_locators(&self, ReceivedCall { caller, call, .. }: &ReceivedCall) -> Option<Vec<Locator>> {
         let (state, name) = (&*self.state, &call.group);
@@ -246,6 +236,14 @@ impl Server<'_> {
         let require_space = |locators: Vec<Locator>| {
             (locators.is_empty() || self.has_restore_space(locators.len())).then_some(locators)
         };
+        let list_members = || have_members_space().then(|| state.list_archived_members(name));
+        let is_deferred = state.groups.get(name).is_some_and(Group::has_deferred_deletion);
+        if is_deferred && may_start_group(&call.operation) {
+            let locators = list_members()?;
+            if !locators.is_empty() {
+                return Some(locators);
+            }
+        }
         match &call.operation {
             Operation::Create { members, .. } | Operation::CreateWithOptions { members, .. } => {
                 require_space(find_archived(members))
@@ -253,9 +251,8 @@ impl Server<'_> {
             Operation::Join { peer } | Operation::JoinOrCreate { peer, .. } | Operation::Leave { peer } => {
                 Some(find_archived(&[peer.unwrap_or(*caller)]))
             }
-            Operation::Delete | Operation::ListMembers { .. } => {
-                have_members_space().then(|| state.list_archived_members(name))
-            }
+            Operation::Delete if state.header.has_version_6_rules() => Some(Vec::new()),
+            Operation::Delete | Operation::ListMembers { .. } if !is_deferred => list_members(),
             Operation::Purge => {
                 let Some(group) = state.groups.get(name) else { return Some(Vec::new()) };
                 let kept_through = get_protected_sequence(group, *caller, call);

@@ -514,6 +514,11 @@ impl Group {
                 recipient.iter_ended_ranges().for_each(|range| ranges.remove_range(range));
             }
         }
+        if let Some((last_sequence, index)) = self.get_extras().deferred_deletion
+            && let Some(interval) = recipient.intervals.last_mut().filter(|_| is_member)
+        {
+            interval.close(last_sequence, index);
+        }
         self.expire_missing_messages(&mut recipient);
         if header.is_upgraded() {
             recipient.record_expiry_clock(header.clock);
@@ -531,7 +536,7 @@ impl Group {
         let has_archived_member = extras.archived_member_count > 0;
         if !has_archived_member {
             (extras.page_count, extras.page_clock, extras.dormant_progress_clock) = (0, 0, None);
-            (extras.recent_after, extras.resumed_after) = (None, None);
+            (extras.recent_after, extras.resumed_after, extras.deferred_deletion) = (None, None, None);
         }
         extras.hold.take_if(|hold| {
             hold.recipient_count = hold.recipient_count.saturating_sub((hold.id <= hold_id).into());

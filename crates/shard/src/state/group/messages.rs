@@ -206,6 +206,9 @@ impl Group {
             }
         }
         ended.extend(self.iter_ended_filter_ranges().map(|(_, range)| range));
+        if let Some((last_sequence, _)) = self.get_extras().deferred_deletion {
+            ended.extend(self.iter_held_ranges().map(|(first, last)| (first, last.min(last_sequence))));
+        }
         let ended = compute_union(ended);
         let held = self.iter_held_ranges();
         (compute_union(ended.iter().copied().chain(held).chain([(first_open, Sequence::MAX)]).collect()), ended)

@@ -149,6 +149,10 @@ struct Extras {
     /// Whether a device has sent a retained value, so that the values can be read also if none is left.
     #[cbor(n(26), default)]
     has_had_values: bool,
+    /// The last sequence and the index of a deletion that has left members in the archive. Each one's membership ends there
+    /// when it is restored.
+    #[n(27)]
+    deferred_deletion: Option<(Sequence, u64)>,
 }
 
 /// What a group adds to its shard's totals.
@@ -298,7 +302,12 @@ impl Group {
 
     /// Returns the number of current members, archived ones included.
     pub fn get_member_count(&self) -> usize {
-        self.members.len() + self.get_archived_member_count()
+        self.members.len() + if self.has_deferred_deletion() { 0 } else { self.get_archived_member_count() }
+    }
+
+    /// Returns whether the group is deleted, and its archived members have yet to be restored.
+    pub fn has_deferred_deletion(&self) -> bool {
+        self.get_extras().deferred_deletion.is_some()
     }
 
     pub fn get_archived_member_count(&self) -> usize {
@@ -388,6 +397,7 @@ impl Group {
         (self.lifecycle, self.is_open, self.is_compact) = (Lifecycle::Live, options.is_open, options.is_compact);
         // A replica that replays an entry of format version 2 must agree with one that has it in a checkpoint.
         self.first_sequence = if header.is_upgraded() { self.last_sequence + 1 } else { 0 };
+        self.extras.iter_mut().for_each(|extras| extras.deferred_deletion = None);
         self.record_predecessor_keys();
         self.set_settings(options.settings, header);
         peers.sort_unstable();
@@ -401,6 +411,8 @@ impl Group {
         (self.lifecycle, self.is_compact) = (Lifecycle::Deleted, false);
         std::mem::take(&mut self.members).into_items().for_each(|member| self.end_membership(member, index));
         if let Some(extras) = &mut self.extras {
+            let is_deferred = extras.archived_member_count > 0 && header.has_version_6_rules();
+            extras.deferred_deletion = is_deferred.then_some((self.last_sequence, index));
             extras.settings.history_ms = 0;
             extras.key_leases = None;
             extras.spanned_values.clear();
@@ -511,7 +523,10 @@ impl Group {
 
     /// Returns whether the group is deleted, and only its last sequence is left to remember.
     pub(super) fn can_retire(&self) -> bool {
-        self.lifecycle != Lifecycle::Live && self.get_sizes() == Sizes::default() && !self.has_deferred_purge()
+        self.lifecycle != Lifecycle::Live
+            && self.get_sizes() == Sizes::default()
+            && !self.has_deferred_purge()
+            && !self.has_deferred_deletion()
     }
 
     /// Leaves a group that retires once its unstored messages are drained.
