@@ -169,10 +169,14 @@ impl ShardState {
         change: impl FnOnce(&mut Group, &Header),
     ) {
         let Some(group) = self.groups.get_mut(name) else { return };
-        let old_sizes = group.get_sizes();
+        let (old_sizes, parted_tables) = (group.get_sizes(), group.get_parted_tables());
         group.convert_history(&self.header);
         change(group, &self.header);
         group.drain_trimmed(|stored| self.trimmed_messages.push_back((index, name.clone(), stored)));
+        if parted_tables.contains(&true) && (parted_tables != group.get_parted_tables() || group.can_retire()) {
+            self.parts.mark_group_dirty(name);
+        }
+        self.parts.mark_dirty(name, group.update_parts(&self.header));
         let new_sizes = group.get_sizes();
         self.sizes.replace_part(old_sizes, new_sizes);
         self.namespace_sizes.replace_group(name, old_sizes, new_sizes);

@@ -15,6 +15,7 @@ mod generations;
 #[cfg(test)]
 mod golden;
 pub(crate) mod group;
+mod group_parts;
 pub(crate) mod hash_ordered_map;
 pub(crate) mod image;
 pub(crate) mod key_extents;
@@ -128,6 +129,7 @@ impl Header {
 /// Names a part of the state that is stored and copied as a whole.
 enum RecordKey {
     Group(GroupName),
+    Part(GroupName, group::PartNumber),
     Caller(PeerId),
     Locators(Bucket),
     Notice(NoticeKey),
@@ -140,6 +142,7 @@ pub(crate) struct ShardState {
     pub header: Header,
     /// Only the methods of this module change a group.
     pub groups: HashOrderedMap<GroupName, Group>,
+    parts: group_parts::PartTable,
     pub history: CallHistory,
     pub archive: Archive,
     pub notices: Notices,

@@ -54,6 +54,9 @@ impl ShardState {
     fn encode_key(&self, key: &RecordKey) -> Bytes {
         Bytes::from(match key {
             RecordKey::Group(name) => rows::create_key(name.get_hash(), kind::GROUP, &[name.as_str().as_bytes()]),
+            RecordKey::Part(name, number) => {
+                rows::create_key(name.get_hash(), kind::PART, &[name.as_str().as_bytes(), &number.to_be_bytes(), &[0]])
+            }
             RecordKey::Caller(peer) => rows::create_key(*self.shard.get_hash_range().start(), kind::CALLER, &[&peer.0]),
             RecordKey::Device((hash, device)) => rows::create_key(*hash, kind::DEVICE, &[&device.0]),
             RecordKey::Notice((peer, hash)) => rows::create_key(*hash, kind::NOTICE, &[&peer.0]),
@@ -68,6 +71,11 @@ impl ShardState {
         match rows::parse_key(key).filter(|(hash, ..)| self.shard.contains_hash(*hash))? {
             (hash, kind::GROUP, name) => {
                 rows::parse_name(hash, name).filter(|name| name.get_hash() == hash).map(RecordKey::Group)
+            }
+            (hash, kind::PART, [suffix @ .., 0]) => {
+                let (name, &number) = suffix.split_last_chunk()?;
+                let name = rows::parse_name(hash, name).filter(|name| name.get_hash() == hash)?;
+                Some(RecordKey::Part(name, u64::from_be_bytes(number)))
             }
             (_, kind::CALLER, peer) => Some(RecordKey::Caller(PeerId(peer.try_into().ok()?))),
             (hash, kind::DEVICE, device) => Some(RecordKey::Device((hash, PeerId(device.try_into().ok()?)))),
@@ -116,6 +124,7 @@ impl StateMachine for ShardState {
             history,
             archive,
             notices,
+            parts: Default::default(),
             devices: Default::default(),
             segments: Default::default(),
             sizes,
@@ -179,6 +188,7 @@ impl StateMachine for ShardState {
             Self { header, groups, history, archive, notices: self.notices.extract_shard(high), ..Self::new(high) };
         other.groups.iter_mut().for_each(|(_, group)| other.sizes.replace_part(Sizes::default(), group.get_sizes()));
         other.segments = self.segments.split_off([low, high]);
+        other.parts = self.parts.extract_shard(high);
         other.devices = self.devices.split_off(high);
         self.sizes.replace_part(other.sizes, Sizes::default());
         self.namespace_sizes = Default::default();
@@ -188,6 +198,7 @@ impl StateMachine for ShardState {
             | RecordKey::Device(_)
             | RecordKey::Locators(_)
             | RecordKey::Notice(_)
+            | RecordKey::Part(..)
             | RecordKey::Segment(_) => false,
         });
         (other.trimmed_messages, self.trimmed_messages) =
@@ -216,13 +227,16 @@ impl StateMachine for ShardState {
             header.recent_deletions.iter().map(|(name, sequence)| rows::get_message_key(name, *sequence).into()),
         );
         self.header = header;
-        Ok(())
+        self.assemble_groups()
     }
 
     fn list_record_keys(&self, cursor: u64) -> (Vec<Bytes>, Option<u64>) {
         let (keys, next_cursor): (Vec<_>, _) = if cursor < FIRST_CALLER_CURSOR {
             let range = self.groups.get_step_range(cursor as HashPrefix);
-            let keys = self.groups.iter_range(range.clone()).map(|(name, _)| RecordKey::Group(name.clone()));
+            let keys = self.groups.iter_range(range.clone()).flat_map(|(name, group)| {
+                let parts = self.iter_part_numbers(name, group).map(|number| RecordKey::Part(name.clone(), number));
+                [RecordKey::Group(name.clone())].into_iter().chain(parts)
+            });
             (keys.collect(), Some(range.end.into()))
         } else if cursor < FIRST_LOCATOR_CURSOR {
             let range = self.history.callers.get_step_range((cursor - FIRST_CALLER_CURSOR) as HashPrefix);
@@ -247,6 +261,7 @@ impl StateMachine for ShardState {
     fn encode_record(&self, key: &[u8]) -> Bytes {
         let value = self.decode_key(key).and_then(|key| match key {
             RecordKey::Group(name) => self.groups.get(&name).map(encode_tagged),
+            RecordKey::Part(name, number) => self.groups.get(&name)?.get_part(number).as_ref().map(encode_tagged),
             RecordKey::Caller(peer) => {
                 self.history.callers.get(&peer).map(|stored| stored.load_caller().encode_record())
             }
@@ -271,6 +286,13 @@ impl StateMachine for ShardState {
                         self.replace_group(name, group)
                     }
                 }
+            }
+            RecordKey::Part(name, number) => {
+                self.parts.restore_record(
+                    &name,
+                    number,
+                    decode_record(value, |value| listcast_wire::decode_tagged(value))?,
+                );
             }
             RecordKey::Device(key) => {
                 self.devices.restore_record(key, decode_record(value, |value| listcast_wire::decode_tagged(value))?);
@@ -299,6 +321,7 @@ impl StateMachine for ShardState {
 
     fn get_dirty_count(&self) -> usize {
         self.dirty_keys.len()
+            + self.parts.dirty_count
             + self.archive.dirty_buckets.len()
             + self.notices.dirty_keys.len()
             + self.devices.dirty_keys.len()
@@ -309,6 +332,7 @@ impl StateMachine for ShardState {
         let key = self
             .dirty_keys
             .pop_front()
+            .or_else(|| self.pop_dirty_part().map(|(name, number)| RecordKey::Part(name, number)))
             .or_else(|| self.archive.dirty_buckets.pop_first().map(RecordKey::Locators))
             .or_else(|| self.segments.dirty_keys.pop_first().map(RecordKey::Segment))
             .or_else(|| self.devices.dirty_keys.pop_first().map(RecordKey::Device))
@@ -345,6 +369,7 @@ impl StateMachine for ShardState {
             .iter_mut()
             .filter_map(|(&peer, caller)| (!caller.set_dirty(true)).then_some(RecordKey::Caller(peer)));
         self.dirty_keys.extend(groups.chain(callers));
+        self.parts.mark_all_dirty();
         self.archive.mark_all_dirty();
         self.notices.mark_all_dirty();
         self.devices.mark_all_dirty();

@@ -18,6 +18,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 pub(super) mod kind {
     /// A record. The suffix is the name.
     pub const GROUP: u8 = b'g';
+    /// A record with a part of a large group. The suffix is the name, the number of the part, and a zero byte.
+    pub const PART: u8 = b'h';
     /// A record at the shard's first hash. The suffix is the peer ID.
     pub const CALLER: u8 = b'c';
     /// A record at the shard's first hash. The suffix is the number of a bucket of locators, and a zero byte.

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 type Step = (u8, u8, u8);
 
 fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
-    prop::collection::vec((0..24u8, 0..4u8, 0..3u8), 0..200)
+    prop::collection::vec((0..28u8, 0..4u8, 0..3u8), 0..200)
 }
 
 pub(super) fn read_archived(
@@ -50,11 +50,21 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, (acti
             return Entry::Progress(vec![GroupProgress { group, recipients }]);
         }
         20 => return Entry::Upgrade,
+        24 => return Entry::AdoptVersion6Rules,
         21 => return Entry::ExpireKeys(vec![group]),
         22 => return Entry::PurgeKeys(group),
         _ if state.find_live_group(&group).is_none() => {
             let options = CreateOptions { is_compact: number % 2 == 1, settings, ..CreateOptions::default() };
             Effect::Create { members: peers, options: options.into() }
+        }
+        25 | 26 if number % 2 == 1 => {
+            let (payload, key) = (vec![0; index as usize % 3].into(), (index % 40).to_string());
+            Effect::SendLeased { payload, key, idempotency_key: None, predecessor_sends: Box::default() }
+        }
+        27 => {
+            let sequence = last_sequence.saturating_sub(index % 4);
+            let tombstone = listcast_group::protocol::Message { sequence, is_deleted: true, ..Default::default() };
+            Effect::DeleteMessage { tombstone: tombstone.into(), row_index: index }
         }
         9 => Effect::Delete,
         10 => Effect::Purge { kept_through: 0 },
@@ -290,11 +300,46 @@ fn key_from_before_the_upgrade_lasts_for_the_longer_period_of_its_group() {
     }
 }
 
+#[test]
+fn checkpoint_of_a_large_group_stores_only_the_changed_parts() {
+    let (storage, mut state, mut records) =
+        (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT), BTreeMap::new());
+    let mut index = 0;
+    let mut apply_step = |state: &mut ShardState, storage: &mut MemoryStorage, action, key: u64| {
+        index += 1;
+        let mut entry = create_entry(state, storage, index, (action, 1, 0));
+        if let Entry::Call(CallEntry { effect: Some(Effect::SendLeased { payload, key: name, .. }), .. }) = &mut entry {
+            (*payload, *name) = ("value".into(), format!("key-{key}"));
+        }
+        state.apply_entry(storage, index, entry);
+    };
+    [20, 24, 12].into_iter().for_each(|action| apply_step(&mut state, storage, action, 0));
+    for key in 0..20_000 {
+        [25, 27].into_iter().for_each(|action| apply_step(&mut state, storage, action, key));
+    }
+    run_checkpoint(&mut state, storage, &mut records);
+    let mut state = load_state(&records, &state.encode_header()).unwrap();
+    [25, 27].into_iter().for_each(|action| apply_step(&mut state, storage, action, 7));
+    let mut changed = BTreeMap::new();
+    run_checkpoint(&mut state, storage, &mut changed);
+    let count_bytes = |records: &BTreeMap<Bytes, Bytes>| records.values().map(Bytes::len).sum::<usize>();
+    assert!(count_bytes(&changed) < 10_000 && count_bytes(&records) > 1_000_000, "{}", count_bytes(&changed));
+    records.extend(changed);
+    let get_sizes = |state: &ShardState| state.groups.get(&"g1".parse::<GroupName>().unwrap()).unwrap().get_sizes();
+    assert_eq!(get_sizes(&load_state(&records, &state.encode_header()).unwrap()), get_sizes(&state));
+    assert!(records == encode_records(&state));
+
+    state.apply_entry(storage, 50_000, Entry::DropGroup("g1".parse().unwrap()));
+    run_checkpoint(&mut state, storage, &mut records);
+    assert!(records.keys().all(|key| key[8] == rows::kind::CALLER));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 
     #[test]
-    fn restarts_and_splits_change_no_record(steps in generate_steps(), checkpoint_interval in 1..40u64) {
+    fn restarts_and_splits_change_no_record(steps in generate_steps(), checkpoint_interval in 1..40u64, has_parts: bool) {
+        listcast_wire::ThresholdKind::set_lowered(if has_parts { &[listcast_wire::ThresholdKind::Snapshot] } else { &[] });
         let (storage, mut records) = (&mut MemoryStorage::new(), BTreeMap::new());
         let [mut expected, mut restarted] = [ShardId::ROOT; 2].map(ShardState::new);
         for (index, step) in (1..).zip(steps) {
@@ -329,6 +374,7 @@ proptest! {
         offsets in prop::collection::vec(any::<prop::sample::Index>(), 200),
         value in prop_oneof![0..4u64, Just(entry::MAX_COUNTER - 1), Just(u64::MAX)],
     ) {
+        listcast_wire::ThresholdKind::set_lowered(&[listcast_wire::ThresholdKind::Snapshot]);
         let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));
         for ((index, step), offset) in (1..).zip(steps).zip(offsets) {
             let corrupt = |bytes: &[u8]| {

@@ -1,7 +1,10 @@
 //! Which messages of a compact group exist: each key's latest value, and the removals and replaced values still owed.
 
 use super::backlog::SequenceRange;
+use super::latest_messages::LatestMessages;
 use super::messages::iter_complement;
+use super::parted_map::{PartNumber, PartedMap};
+use super::parts::Part;
 use compact_str::CompactString;
 use listcast_group::{MAX_GROUP_KEYS, Sequence};
 use serde::{Deserialize, Serialize};
@@ -24,12 +27,12 @@ type StoredCompaction = (
 pub(crate) struct Compaction {
     /// The latest message of each key that has a value and, up to [`MAX_GROUP_KEYS`] in all, of the keys whose removal
     /// is still owed. No later message replaces one of the other removals.
-    latest: BTreeMap<CompactString, Sequence>,
+    latest: LatestMessages,
     /// The size of every message that exists, and that no span of the backlog counts.
-    pub(super) sizes: BTreeMap<Sequence, u32>,
+    pub(super) sizes: PartedMap<u32>,
     /// Those that exist only while they are owed: removals, with their key in `latest` or else an empty one, and
     /// replaced messages.
-    transient: BTreeMap<Sequence, Option<CompactString>>,
+    transient: PartedMap<Option<CompactString>>,
     pub(super) byte_count: u64,
     /// The group's last sequence at the latest leave. A message up to it may be the last value of an ended membership.
     pub(super) last_leave_sequence: Sequence,
@@ -57,9 +60,9 @@ impl From<StoredCompaction> for Compaction {
         let key_bytes = count_key_bytes(&latest, &transient);
         let replaced_sequences = transient.iter().filter(|(_, key)| key.is_none()).map(|(&next, _)| next).collect();
         Self {
-            latest,
-            sizes,
-            transient,
+            latest: latest.into(),
+            sizes: sizes.into(),
+            transient: transient.into(),
             byte_count,
             last_leave_sequence,
             latest_removals,
@@ -123,8 +126,11 @@ impl Compaction {
         keys.map(|(_, &sequence)| sequence).filter(|sequence| !self.transient.contains_key(sequence))
     }
 
-    /// Returns the key whose latest message is `sequence`. It scans all keys.
+    /// Returns the key whose latest message is `sequence`. It scans the keys of a small group.
     pub fn find_key(&self, sequence: Sequence) -> Option<&str> {
+        if let Some(inverse) = &self.latest.by_sequence {
+            return inverse.get(&sequence).map(CompactString::as_str);
+        }
         self.latest.iter().find(|(_, latest)| **latest == sequence).map(|(key, _)| key.as_str())
     }
 
@@ -135,7 +141,7 @@ impl Compaction {
 
     /// Adds a key that has no latest message.
     pub(super) fn insert_key(&mut self, key: &str, sequence: Sequence) {
-        self.latest.insert(key.into(), sequence);
+        self.latest.insert(key, sequence);
         self.key_bytes += key.len();
     }
 
@@ -154,15 +160,17 @@ impl Compaction {
 
     pub(super) fn add_message(&mut self, key: &str, sequence: Sequence, size: u32, is_removal: bool) {
         self.insert_size(sequence, size);
-        self.transient.extend(is_removal.then(|| (sequence, Some(key.into()))));
-        self.latest_removals.extend(is_removal.then_some(sequence));
-        let replaced = self.latest.get_mut(key).map(|latest| std::mem::replace(latest, sequence));
+        if is_removal {
+            self.transient.insert(sequence, Some(key.into()));
+            self.latest_removals.insert(sequence);
+        }
+        let replaced = self.latest.insert(key, sequence);
         replaced.iter().for_each(|replaced| _ = self.latest_removals.remove(replaced));
         let replaced_key = replaced.and_then(|replaced| self.transient.remove(&replaced)).flatten();
         self.key_bytes += key.len() * (usize::from(is_removal) + usize::from(replaced.is_none()));
         self.key_bytes -= replaced_key.map_or(0, |key| key.len());
         match replaced {
-            None => _ = self.latest.insert(key.into(), sequence),
+            None => {}
             Some(replaced) if replaced <= self.last_leave_sequence => self.keep_replaced_message(replaced),
             Some(replaced) => self.drop_message(replaced),
         }
@@ -187,7 +195,7 @@ impl Compaction {
 
     /// Drops the values of a deleted group, as soon as they are not owed.
     pub(super) fn clear_values(&mut self) {
-        for sequence in std::mem::take(&mut self.latest).into_values() {
+        for sequence in self.latest.take_sequences() {
             if self.sizes.contains_key(&sequence) {
                 self.keep_replaced_message(sequence);
             }
@@ -216,5 +224,45 @@ impl Compaction {
 
     fn drop_message(&mut self, sequence: Sequence) {
         self.byte_count = self.byte_count.saturating_sub(self.sizes.remove(&sequence).map_or(0, u64::from));
+    }
+}
+
+impl Compaction {
+    pub(super) fn count_elements(&self) -> usize {
+        self.latest.len().max(self.sizes.len()).max(self.transient.len())
+    }
+
+    pub(super) fn set_parted(&mut self, is_parted: bool) {
+        self.latest.set_parted(is_parted);
+        self.sizes.set_parted(is_parted);
+        self.transient.set_parted(is_parted);
+    }
+
+    pub(super) fn drain_changed_parts(&mut self, numbers: &mut Vec<PartNumber>) {
+        self.latest.by_sequence.iter_mut().for_each(|inverse| inverse.drain_changed_parts(numbers));
+        self.sizes.drain_changed_parts(numbers);
+        self.transient.drain_changed_parts(numbers);
+    }
+
+    pub(super) fn has_part(&self, number: PartNumber) -> bool {
+        self.sizes.has_part(number)
+            || self.transient.has_part(number)
+            || self.latest.by_sequence.as_ref().is_some_and(|inverse| inverse.has_part(number))
+    }
+
+    pub(super) fn fill_part(&self, number: PartNumber, part: &mut Part) {
+        let keys = self.latest.by_sequence.iter().flat_map(|inverse| inverse.iter_part(number));
+        part.keys.extend(keys.map(|(sequence, key)| (sequence, key.clone(), None)));
+        part.sizes.extend(self.sizes.iter_part(number).map(|(sequence, &size)| (sequence, size)));
+        part.transient.extend(self.transient.iter_part(number).map(|(sequence, key)| (sequence, key.clone())));
+    }
+
+    /// Replaces all elements by those of `all`, and marks no part as changed.
+    pub(super) fn restore_parts(&mut self, all: Part) {
+        let latest = all.keys.into_iter().map(|(sequence, key, _)| (key, sequence)).collect();
+        let (sizes, transient) = (all.sizes.into_iter().collect(), all.transient.into_iter().collect());
+        *self = Self::from((latest, sizes, transient, self.byte_count, self.last_leave_sequence));
+        self.set_parted(true);
+        self.drain_changed_parts(&mut Vec::new());
     }
 }

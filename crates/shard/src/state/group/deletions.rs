@@ -3,6 +3,7 @@
 //! because a member or an edge may have buffered it. See `journal/message-deletion.md`.
 
 use super::backlog::{SequenceRange, contains_sequence};
+use super::parted_map::PartedMap;
 use super::{Group, Recipient, StoredMessage};
 use crate::state::Header;
 use listcast_group::deletions::{Deletions, MAX_LISTED_COUNT};
@@ -10,7 +11,6 @@ use listcast_group::protocol::Message;
 use listcast_group::{MAX_DELETED_MESSAGES, Sequence};
 use listcast_wire::PeerId;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 
 /// The usual encoded size of a deleted message.
 const TOMBSTONE_BYTES: usize = 32;
@@ -18,7 +18,7 @@ const TOMBSTONE_BYTES: usize = 32;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Tombstones {
     /// The first is retained or unacknowledged. Later ones may have been dropped.
-    messages: BTreeMap<Sequence, Message>,
+    pub messages: PartedMap<Message>,
     /// The number of all deletions, and the highest sequence among them.
     deletion_count: u64,
     last_sequence: Sequence,

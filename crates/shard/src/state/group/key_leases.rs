@@ -19,9 +19,27 @@ pub(super) struct KeyLeases {
     owners: BTreeMap<CompactString, PeerId>,
     /// The keys of `owners` that await their removal. Each removal is a log entry, because it takes a sequence.
     ended_keys: BTreeSet<CompactString>,
-    /// The inverse of `owners`. This field and the next one are not stored.
+    /// The inverse of `owners`. This field and the next two are not stored.
     keys_by_owner: BTreeSet<(PeerId, CompactString)>,
     key_bytes: usize,
+    /// Whether `owners` is stored with the keys, in [parts](super::parts).
+    pub is_parted: bool,
+}
+
+impl KeyLeases {
+    fn new(owners: BTreeMap<CompactString, PeerId>, ended_keys: BTreeSet<CompactString>, is_parted: bool) -> Self {
+        let keys_by_owner = owners.iter().map(|(key, &owner)| (owner, key.clone())).collect();
+        Self { key_bytes: owners.keys().map(CompactString::len).sum(), owners, ended_keys, keys_by_owner, is_parted }
+    }
+
+    pub fn find_owner(&self, key: &str) -> Option<PeerId> {
+        self.owners.get(key).copied()
+    }
+
+    /// Completes a decoded value with the `owners` from the parts.
+    pub fn restore_owners(&mut self, owners: BTreeMap<CompactString, PeerId>) {
+        *self = Self::new(owners, std::mem::take(&mut self.ended_keys), true);
+    }
 }
 
 impl<C> Encode<C> for KeyLeases {
@@ -30,8 +48,9 @@ impl<C> Encode<C> for KeyLeases {
         encoder: &mut Encoder<W>,
         context: &mut C,
     ) -> Result<(), minicbor::encode::Error<W::Error>> {
-        encoder.array(2)?.map(self.owners.len() as u64)?;
-        for (key, owner) in &self.owners {
+        let owner_count = if self.is_parted { 0 } else { self.owners.len() };
+        encoder.array(2)?.map(owner_count as u64)?;
+        for (key, owner) in self.owners.iter().take(owner_count) {
             encoder.str(key)?.encode_with(owner, context)?;
         }
         encoder.array(self.ended_keys.len() as u64)?;
@@ -42,10 +61,8 @@ impl<C> Encode<C> for KeyLeases {
 impl<'b, C> Decode<'b, C> for KeyLeases {
     fn decode(decoder: &mut Decoder<'b>, context: &mut C) -> Result<Self, minicbor::decode::Error> {
         let (owners, ended_keys): (BTreeMap<&str, PeerId>, Vec<&str>) = decoder.decode_with(context)?;
-        let ended_keys = ended_keys.into_iter().filter(|key| owners.contains_key(key)).map(Into::into).collect();
-        let owners = BTreeMap::from_iter(owners.into_iter().map(|(key, owner)| (CompactString::from(key), owner)));
-        let keys_by_owner = owners.iter().map(|(key, &owner)| (owner, key.clone())).collect();
-        Ok(Self { key_bytes: owners.keys().map(CompactString::len).sum(), owners, ended_keys, keys_by_owner })
+        let owners = owners.into_iter().map(|(key, owner)| (key.into(), owner)).collect();
+        Ok(Self::new(owners, ended_keys.into_iter().map(Into::into).collect(), false))
     }
 }
 
@@ -61,7 +78,7 @@ impl Group {
     /// Returns a key whose lease has ended, and its former owner.
     pub fn find_ended_lease(&self) -> Option<(&str, PeerId)> {
         let leases = self.get_key_leases()?;
-        leases.ended_keys.first().map(|key| (key.as_str(), leases.owners[key]))
+        leases.ended_keys.iter().find_map(|key| Some((key.as_str(), leases.find_owner(key)?)))
     }
 
     /// Must follow the message `sequence`, with which `owner` has set `key`.
@@ -113,7 +130,7 @@ impl Group {
         header: &Header,
     ) {
         let leases = self.get_key_leases().filter(|leases| leases.ended_keys.contains(key.as_str()));
-        let Some(sender) = leases.map(|leases| leases.owners[key.as_str()]) else { return };
+        let Some(sender) = leases.and_then(|leases| leases.find_owner(&key)) else { return };
         if sequence == self.get_next_sequence(header) {
             let message = Message { sequence, sender, key: Some(key), saved_at_ms, ..Message::default() };
             self.add_message(StoredMessage { log_index, message }, header);
