@@ -45,6 +45,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [Fewer fsyncs per send](lazy-replica.md)
 - [Many groups: shard size, checkpoints and creation](many-groups.md)
 - [An old shard](old-shard.md)
+- [The parts of a large group](group-parts.md)
 - [Holes instead of whole copies](replication.md)
 - [Idempotency keys in sealed segments](sealed-keys.md)
 - [Reading little more than is delivered](segment-reads.md)

@@ -41,7 +41,7 @@ A tester who had not changed them read the changes of existing tests.
 
 ## Leads that nobody has run
 
-- **Segments.** A repeated release does not count the remaining copies again, so it might delete a returning holder's last one. After a restore, an assignment lacks `sealed_since` until the first summary. A former holder with a lease may escape the check of removals.
+- **Segments.** After a restore, an assignment lacks `sealed_since` until the first summary. A former holder with a lease may escape the check of removals.
 - **Recoveries.** One later storage disk among older copies brings its home sites. A peer that stops while the controllers recover counts as absent from the start. The members of a first restore pass no revocations to a second. `lost` gaps after a restore are probably as late as 1024's. S3 and a rehearsal beside a live cluster had no tester.
 - **Groups.** A restore of archived members that a full disk blocks suspends the group's expiry. Above 4,096 archived members, each `show` scans the archive. A decommissioned last admin stays listed, so a later admin's expiry recreates 1612. The conversion of a history of 0.5.0 shows older owed messages to new members.
 - **MQTT.** A compact key that is replaced between `Mark` and `Suspend`. A late TCP ack that makes a half-closed TLS client look abandoned. A forced recovery with suspended devices. A kicked token at a node that has not learned its issuer's clock.

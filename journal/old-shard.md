@@ -84,7 +84,7 @@ Inline keys took the restarted node with leased keys from 177 to 138 MiB. A sess
 
 ## What stands in the way
 
-- **A checkpoint encodes each changed group whole, on the event loop.** Under the load, a follower's loop used 1.6 to 2.5 s of 20, about half of it for that (sampled). That is an estimated 80 ms per checkpoint, and steady deletions cause three every 5 s. Caching the bytes of unchanged chunks would not help: 500 random keys between two checkpoints touch about half of 800 chunks. It needs records of changes, or a snapshot that another thread encodes.
+- A checkpoint encoded each changed group whole, for an estimated 80 ms. Keys and deleted messages are now stored in [parts](group-parts.md), but the members and the locators are not.
 - A snapshot for a new replica has the same records, and 300,000 records of devices.
 - A review, a check of the reconciler, a summary and a purge still visit all of a group's recipients in memory in one step.
 - A deletion visits every segment's region, and a generation's end and the start of a view visit every locator.

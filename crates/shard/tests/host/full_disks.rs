@@ -173,6 +173,7 @@ fn deletion_frees_the_values_of_a_compact_group_on_a_full_disk_without_restoring
     harness.advance_time(2 * SECOND);
     assert!(harness.get_stored_bytes() < 200_000, "{} bytes are stored", harness.get_stored_bytes());
     harness.restart_intact_host();
+    harness.disk.set_quota(Some(200_000));
     assert_eq!(harness.host.statistics().archived_recipients, MEMBER_COUNT);
 
     harness.announce_arrival(OFFLINE);
@@ -184,4 +185,16 @@ fn deletion_frees_the_values_of_a_compact_group_on_a_full_disk_without_restoring
     harness.disk.set_quota(Some(8 * QUOTA_BYTES));
     harness.call_group("chat", create).unwrap();
     assert_eq!(harness.describe_group("chat").member_count, 0);
+}
+
+#[test]
+fn deleted_group_restores_its_archived_members_afterwards_and_leaves_memory() {
+    let mut harness = create_archived_members();
+    harness.call_group("chat", Operation::Delete).unwrap();
+    assert_eq!(harness.host.statistics().archived_recipients, MEMBER_COUNT);
+    assert_eq!(harness.call_group("chat", Operation::Delete), Err(ErrorCode::GroupNotFound));
+    harness.advance_time(16 * PERIOD);
+    let statistics = harness.host.statistics();
+    // The harness has one group of its own.
+    assert_eq!((statistics.groups, statistics.archived_recipients), (1, 0));
 }

@@ -183,6 +183,8 @@ fn removals_that_are_owed_do_not_count_as_keys() {
     harness.call_group("list", Operation::CreateWithOptions { members: vec![OFFLINE_PEER], options }).unwrap();
     let set_value = |harness: &mut Harness, number: usize, text| {
         let options = SendOptions { key: Some(number.to_string()), ..SendOptions::default() };
+        // A checkpoint stages the parts of the group in timed steps.
+        harness.advance_time(std::time::Duration::from_micros(1));
         harness.call_group("list", create_text_send(text, options)).map(drop)
     };
     (0..10).for_each(|number| set_value(&mut harness, number, "").unwrap());

@@ -228,10 +228,11 @@ fn replica_whose_reads_fail_moves_to_a_spare_host() -> TestResult {
     for position in 0..2 {
         let mut simulation = start_without_receiver(shrink_thresholds)?;
         fill_backlog(&mut simulation, 200)?;
-        simulation.advance_time(SECOND * 20)?;
-        let failing_peer = list_replicas(&simulation)[position];
         simulation.add_peer(true)?;
-        simulation.wait_until_healthy()?;
+        simulation.advance_time(SECOND * 20)?;
+        let mut replicas = list_replicas(&simulation);
+        replicas.retain(|&peer| simulation.get_counter(peer, "shard_groups") > 0);
+        let failing_peer = replicas[position];
         let faults = [Fault::SetDiskCondition(failing_peer, DiskCondition::FailingReads), Fault::Scrub(failing_peer)];
         apply_faults(&mut simulation, faults)?;
         simulation.advance_time(SECOND * 20)?;

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 /// Further calls that would wait are told to try again.
 const MAX_WAITING_BYTES: usize = 16 << 20;
 const CALL_BYTES: usize = 768;
-/// Beyond this many archived recipients, a purge leaves the former members there. That keeps a deleted group in memory.
+/// Beyond this many archived recipients, a purge leaves the former members there, and a deletion the members. That keeps a deleted group in memory.
 const MAX_PURGE_RESTORE_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Archive, 1024, 1);
 
 /// The calls with one key take effect in order.
@@ -226,18 +226,17 @@ impl Server<'_> {
     /// Returns `None` if the call needs a whole group's or peer's recipients, and those do not fit into the free space.
     fn list_needed_locators(&self, ReceivedCall { caller, call, .. }: &ReceivedCall) -> Option<Vec<Locator>> {
         let (state, name) = (&*self.state, &call.group);
+        let group = state.groups.get(name);
         let find_archived =
             |peers: &[PeerId]| peers.iter().filter_map(|&peer| state.find_archived(name, peer)).collect();
         // Listing a group's locators scans the archive, so the number of its members is tested first.
-        let have_members_space = || {
-            let member_count = state.groups.get(name).map_or(0, Group::get_archived_member_count);
-            member_count == 0 || self.has_restore_space(member_count)
-        };
+        let member_count = group.map_or(0, Group::get_archived_member_count);
+        let have_members_space = || member_count == 0 || self.has_restore_space(member_count);
         let require_space = |locators: Vec<Locator>| {
             (locators.is_empty() || self.has_restore_space(locators.len())).then_some(locators)
         };
         let list_members = || have_members_space().then(|| state.list_archived_members(name));
-        let is_deferred = state.groups.get(name).is_some_and(Group::has_deferred_deletion);
+        let is_deferred = group.is_some_and(Group::has_deferred_deletion);
         if is_deferred && may_start_group(&call.operation) {
             let locators = list_members()?;
             if !locators.is_empty() {
@@ -251,10 +250,15 @@ impl Server<'_> {
             Operation::Join { peer } | Operation::JoinOrCreate { peer, .. } | Operation::Leave { peer } => {
                 Some(find_archived(&[peer.unwrap_or(*caller)]))
             }
-            Operation::Delete if state.header.has_version_6_rules() => Some(Vec::new()),
+            Operation::Delete
+                if state.header.has_version_6_rules()
+                    && (member_count > MAX_PURGE_RESTORE_COUNT.get() || !have_members_space()) =>
+            {
+                Some(Vec::new())
+            }
             Operation::Delete | Operation::ListMembers { .. } if !is_deferred => list_members(),
             Operation::Purge => {
-                let Some(group) = state.groups.get(name) else { return Some(Vec::new()) };
+                let Some(group) = group else { return Some(Vec::new()) };
                 let kept_through = get_protected_sequence(group, *caller, call);
                 let can_defer_all = || group.can_defer_member_purge(kept_through, &state.header);
                 if !have_members_space() {
