@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use std::fs;
 use std::path::Path;
+use std::sync::{Mutex, PoisonError};
 
 /// The unreleased version.
 pub const CURRENT_VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -49,7 +50,9 @@ impl Line {
 /// Returns the version and the lines of each file in `directory`. If `LISTCAST_UPDATE_GOLDEN` is set, the result of
 /// `create_lines` replaces the file of the current version first.
 pub fn read_files(directory: impl AsRef<Path>, create_lines: impl FnOnce() -> Vec<Line>) -> Vec<(String, Vec<Line>)> {
-    let directory = directory.as_ref();
+    // Another test of this process would otherwise read a file while it is truncated, and write that back.
+    static FILE_LOCK: Mutex<()> = Mutex::new(());
+    let (_guard, directory) = (FILE_LOCK.lock().unwrap_or_else(PoisonError::into_inner), directory.as_ref());
     if std::env::var_os(UPDATE_VARIABLE).is_some() {
         assert!(
             !RELEASED_VERSIONS.contains(&CURRENT_VERSION),
