@@ -5,7 +5,6 @@ mod confirmation;
 mod exports;
 mod follower;
 mod latency;
-mod lease;
 mod reconfiguration;
 mod recovery;
 mod replication;
@@ -57,7 +56,6 @@ pub(crate) struct Primary {
     round_count: u64,
     batcher: batching::Batcher,
     checks: confirmation::Checks,
-    lease: lease::Lease,
     space: space::QuorumSpace,
     spares: spares::Spares,
     latency_check: latency::LatencyCheck,
@@ -112,7 +110,6 @@ impl Primary {
             round_count: 0,
             batcher: batching::Batcher::default(),
             checks: confirmation::Checks::default(),
-            lease: lease::Lease::new(environment.context.now),
             space: space::QuorumSpace::default(),
             spares: spares::Spares::default(),
             latency_check: latency::LatencyCheck::default(),
@@ -189,7 +186,6 @@ impl Primary {
             (self.proposal, self.drains) = Default::default();
             (self.next_report_time, self.phase_start) = (environment.context.now, environment.context.now);
             environment.host.statistics.activation_count += 1;
-            self.lease.start_time = self.lease.start_time.max(self.lease.request_time.take().unwrap_or_default());
         }
         if assignment.is_loss_accepted() && !self.assignment.is_loss_accepted() {
             if self.loss_acceptance_time.is_none() {
@@ -269,7 +265,6 @@ impl Primary {
             self.review_suspensions(environment, copy);
             self.advance_reconfiguration(environment, copy);
             self.record_sole_position(environment);
-            self.renew_lease(environment);
             self.advance_checks(environment);
             self.check_progress(environment, copy.commit_index);
             self.check_latency(environment);

@@ -156,11 +156,10 @@ impl Primary {
         }
         self.local_durable_index = durable_index;
         self.batcher.record_stage(Stage::Synced, durable_index);
-        let commit_limit = self.poll_commit_limit(context);
         if self.is_activated() && copy.commit_index < self.batcher.released_index {
             let configurations = self.assignment.active.iter().chain(&self.proposal);
             let quorum_index = configurations.map(|configuration| self.get_quorum_index(context, configuration)).min();
-            if let Some(index) = quorum_index.min(Some(commit_limit)).filter(|index| *index > copy.commit_index) {
+            if let Some(index) = quorum_index.filter(|index| *index > copy.commit_index) {
                 assert!(index <= self.batcher.released_index, "an unreleased entry cannot be on a quorum");
                 copy.advance_commit(index);
                 self.batcher.record_stage(Stage::Committed, index);
