@@ -32,6 +32,8 @@ A later attempt sends the digests of the records that it has, as a returning rep
 | 400 groups | 11.9 s | 3.2 s |
 | 200 messages | 24.1 s | 5.9 s |
 
+On real nodes with a round trip of 100 ms, three backups of 22 MiB took 3.4 to 7.8 s, against 13.1 to 19.5 s. At 4 Mbit/s, one took 58 s against 65 s.
+
 With a new primary every 9.5 s, a backup of 19 s had not ended after eight changes. It now ends.
 
 Larger responses were rejected, because the primary encodes each in one step. So was a fixed window: behind a slow link or `--max-rate`, its requests would queue until they time out. It grows only while answers take under a second.

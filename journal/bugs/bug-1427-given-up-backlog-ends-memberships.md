@@ -15,6 +15,6 @@
 
 **Test.** `test_giving_up_a_backlog_keeps_long_absent_members` in tests/durability/test_undone_histories.py, and `given_up_hole_keeps_the_required_rows_from_before_and_during_the_snapshot` in crates/replication.
 
-**Cost.** A new replica's snapshot has about 20 more bytes per archived member, and one read per 64 of them. The hole's copy repeats those bytes.
+**Cost.** A new replica's snapshot has about 20 more bytes per archived member, and one read per 64 of them. The hole's copy repeats those bytes. With 800,000 archived members and two replicas, the loss of the backup paused sends for 1.9 to 2.3 s, against 1.5 to 1.8 s (measured, three times each, on a busy machine).
 
 **Limit.** A page is still lost if it is damaged on the only remaining disk. The row of an ended membership stays in the hole, and `long_absence` stands for it.

@@ -150,3 +150,21 @@ fn skip_gives_no_notice_for_the_messages_of_a_deleted_group_with_an_archived_rec
     simulation.advance_time(SECOND * 5)?;
     simulation.check_convergence().map(drop)
 }
+
+/// The four peers that start have the same disks and markers as after a reboot of two. See bug 1013 in the journal.
+#[test]
+fn proven_minority_skips_because_the_others_may_have_served_without_it() -> TestResult {
+    let mut simulation = start_cluster(1, 2, |_| {})?;
+    save_sequence(&mut simulation)?;
+    simulation.advance_time(SECOND * 5)?;
+    let images = [0, 1, SENDER, RECEIVER].map(|peer| (peer, simulation.copy_image(peer)));
+    apply_faults(&mut simulation, [2, 3].map(Fault::Kill))?;
+    simulation.advance_time(SECOND * 10)?;
+    let undone_sequence = save_sequence(&mut simulation)?;
+    simulation.apply_fault(Fault::Kill(4))?;
+    images.iter().try_for_each(|(peer, image)| simulation.restore_image(*peer, image))?;
+    apply_faults(&mut simulation, [0, 1, 2, 3, SENDER].map(Fault::Start))?;
+    simulation.advance_time(SECOND * 15)?;
+    assert!(save_sequence(&mut simulation)? > undone_sequence);
+    Ok(())
+}
