@@ -110,7 +110,6 @@ def test_storage_node_refuses_a_lease(start_cluster):
     assert node.process.wait(30) != 0 and "--no-storage" in node.log_file.read_text()
 
 
-@pytest.mark.known_issue(1011, is_intermittent=True)
 def test_expired_peer_returns_despite_unavailable_shard(start_cluster):
     cluster = start_cluster(5, 1, init_arguments=["--replicas", "1", "--shards", "8"])
     (observer,) = cluster.member_nodes

@@ -276,9 +276,11 @@ impl Directory {
         self.contents.revoked_peers.iter().copied()
     }
 
-    /// Returns whether `peer_id` has been decommissioned, and some shard may still hold it.
+    /// Returns whether `peer_id` has been decommissioned and has not returned, and some shard may still hold it.
     pub fn is_decommissioned(&self, peer_id: &PeerId) -> bool {
-        self.contents.decommissions.iter().any(|(_, other_id)| other_id == peer_id) && !self.is_revoked(peer_id)
+        !self.is_peer_known(peer_id)
+            && self.contents.decommissions.iter().any(|(_, other_id)| other_id == peer_id)
+            && !self.is_revoked(peer_id)
     }
 
     /// Returns the version of the last decommission or revocation that some shard may have yet to apply, or 0.

@@ -56,9 +56,11 @@ impl Directory {
         self.contents.lineage.forgotten_removal_version
     }
 
-    /// Iterates over the revocations, and the decommissions that are still listed.
+    /// Iterates over the revocations, and the listed decommissions of the peers that have not returned.
     pub fn iter_removals(&self) -> impl Iterator<Item = Removal> {
-        let decommissions = self.iter_decommissioned_after(0).filter(|(_, peer_id)| !self.is_revoked(peer_id));
+        let decommissions = self
+            .iter_decommissioned_after(0)
+            .filter(|(_, peer_id)| !self.is_revoked(peer_id) && !self.is_peer_known(peer_id));
         let decommissions = decommissions.map(|(version, peer_id)| Removal::Decommission(version, peer_id));
         decommissions.chain(self.iter_revoked_peers().map(Removal::Revocation))
     }

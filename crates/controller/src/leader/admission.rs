@@ -389,7 +389,9 @@ fn validate_admission(
     } else if request.site.len().max(request.host.len()) > MAX_NAME_BYTES {
         Err(Refusal::NameTooLong)
     } else {
-        check_release(directory, request.release).and(if is_leaving { Err(Refusal::Expiring) } else { Ok(()) })
+        // A primary of release 0.5.0 would serve the memberships that it has yet to remove.
+        let must_wait = is_leaving && !directory.is_version_6_active();
+        check_release(directory, request.release).and(if must_wait { Err(Refusal::Expiring) } else { Ok(()) })
     }
 }
 

@@ -9,6 +9,7 @@ mod earlier_keys;
 mod expiry;
 mod homes;
 mod key_leases;
+mod live_members;
 mod load;
 mod namespaces;
 mod notices;
@@ -171,6 +172,8 @@ impl Server<'_> {
             }
             ToShard::Probe(group) => self.handle_probe(from, group),
             ToShard::Call(call) => self.handle_call(from, from_id, call, first_home),
+            // The peer repeats these, as for an unavailable shard.
+            _ if self.get_live_members().has_pending_removal(from, from_id) => {}
             ToShard::Fetches(fetches) => self.queue_fetches((from, from_id), fetches),
             ToShard::Reports(reports) => {
                 reports.iter().for_each(|report| self.record_report((from, from_id), report));

@@ -111,10 +111,8 @@ impl Server<'_> {
         let (answer, member_count) = match self.find_existing_group(name) {
             Err(refusal) => (MemberAnswer::Refused(refusal), 0),
             Ok(group) => {
-                let destinations: DestinationSet = group
-                    .iter_members()
-                    .filter_map(|member| member.find_live_endpoint(self.context.directory))
-                    .collect();
+                let destinations: DestinationSet =
+                    group.iter_members().filter_map(|member| self.get_live_members().find_endpoint(member)).collect();
                 let members = ConfirmedMembers {
                     tenancy: self.get_tenancy_revision(),
                     destinations: share_relays(destinations, name, now),

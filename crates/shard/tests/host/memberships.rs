@@ -83,6 +83,19 @@ fn last_admin_can_join_its_closed_group_after_a_decommission() {
 }
 
 #[test]
+fn returned_peer_cannot_use_a_membership_whose_removal_is_pending() {
+    const MEMBER: u8 = 2;
+    let (mut harness, peer_id) = (Harness::new(DAY), PeerId([MEMBER; 16]));
+    harness.admit_peer(MEMBER);
+    harness.call_as_peer(CALLER_ID.0[0], "chat", Operation::Create { members: vec![peer_id], is_open: false }).unwrap();
+    let read = Operation::ListMembers { after: None, limit: 10 };
+    harness.call_as_peer(MEMBER, "chat", read.clone()).unwrap();
+    harness.announce_change(Change::Decommission { peer_id });
+    harness.announce_arrival(MEMBER);
+    assert_eq!(harness.call_as_peer(MEMBER, "chat", read), Err(ErrorCode::Unavailable));
+}
+
+#[test]
 fn join_waits_for_the_decommission_that_its_caller_knows_of() {
     let mut harness = Harness::new(DAY);
     let mut call = harness.create_call("room", Operation::Join { peer: Some(OFFLINE_PEER) });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use listcast_sim::check::Violation;
-use listcast_sim::history::{Observation, PeerNumber};
+use listcast_sim::history::{Action, Observation, PeerNumber};
 use listcast_sim::{Fault, Simulation};
 use listcast_wire::ThresholdKind;
 
@@ -12,6 +12,8 @@ use crate::support::*;
 const LEASE: Duration = Duration::from_secs(30);
 const MAX_DELAY: Duration = Duration::from_secs(15);
 const MINUTE: Duration = Duration::from_secs(60);
+
+type CreateFault = fn(PeerNumber) -> Fault;
 
 fn start_with_lease() -> Result<Simulation, Violation> {
     let mut simulation = start_cluster(1, 2, |_| {})?;
@@ -49,8 +51,40 @@ fn lease_ends_in_time_and_the_returning_peer_is_told() -> TestResult {
 }
 
 #[test]
-fn expired_peer_waits_until_every_shard_has_removed_it() -> TestResult {
+fn expired_peer_returns_during_the_outage_of_a_shard_without_its_old_membership() -> TestResult {
+    for (fault, repair) in [(Fault::Pause as CreateFault, Fault::Resume as CreateFault), (Fault::Kill, Fault::Start)] {
+        let mut simulation = start_cluster(1, 2, |configuration| {
+            (configuration.settings.replica_count, configuration.settings.write_quorum) = (1, 1);
+        })?;
+        assert!(simulation.restart_with_lease(RECEIVER, LEASE)?);
+        simulation.apply_fault(fault(RECEIVER))?;
+        save_message(&mut simulation)?;
+        let primary = simulation.find_primary(GROUP).unwrap();
+        simulation.apply_fault(fault(primary))?;
+        assert_expiry(&mut simulation, RECEIVER, LEASE + MAX_DELAY)?;
+        simulation.apply_fault(repair(RECEIVER))?;
+        assert!(simulation.wait_until(MINUTE, |simulation| has_absence_notice(simulation, RECEIVER))?);
+        assert!(simulation.is_ready(RECEIVER));
+
+        simulation.apply_fault(repair(primary))?;
+        for _ in 0..2000 {
+            start_sends(&mut simulation, 1);
+            simulation.advance_time(5 * MILLISECOND)?;
+        }
+        save_message(&mut simulation)?;
+        assert_eq!(count_messages(&simulation, RECEIVER), 0);
+        acknowledge_call(&mut simulation, RECEIVER, Action::Join { peer: RECEIVER })?;
+        save_message(&mut simulation)?;
+        simulation.advance_time(5 * SECOND)?;
+        assert_eq!(count_messages(&simulation, RECEIVER), 1);
+    }
+    Ok(())
+}
+
+#[test]
+fn expired_peer_waits_until_every_shard_has_removed_it_before_version_6() -> TestResult {
     let mut simulation = start_cluster(1, 2, |configuration| {
+        configuration.initial_version = 5;
         (configuration.settings.replica_count, configuration.settings.write_quorum) = (1, 1);
     })?;
     assert!(simulation.restart_with_lease(RECEIVER, LEASE)?);
@@ -79,7 +113,6 @@ fn each_return_renews_the_whole_lease() -> TestResult {
 
 #[test]
 fn outage_of_the_controllers_renews_the_lease() -> TestResult {
-    type CreateFault = fn(PeerNumber) -> Fault;
     // A sole controller stays the leader across its pause.
     let outages: [(CreateFault, CreateFault, usize); 3] =
         [(Fault::CutPower, Fault::Start, 5), (Fault::Pause, Fault::Resume, 5), (Fault::Pause, Fault::Resume, 1)];

@@ -107,7 +107,9 @@ impl Server<'_> {
         if self.context.directory.find_listed_version(received.from).is_none() {
             return true;
         }
-        if self.may_have_moved(&received.call.group) {
+        if self.may_have_moved(&received.call.group)
+            || self.get_live_members().has_pending_removal(received.from, received.caller)
+        {
             self.request_repetition(received.from, received.call.group.clone());
             return true;
         }

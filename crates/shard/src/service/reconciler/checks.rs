@@ -5,6 +5,7 @@ use super::turn_queue::Process;
 use super::watch::{Stall, Watch, get_report_timeout, get_size_class, is_peer_behind};
 use super::{BURST_DURATION, GROUP_COST_BYTES, LagIndex, RECIPIENT_COST_BYTES};
 use crate::service::Server;
+use crate::service::live_members::LiveMembers;
 use crate::state::entry::{Entry, GroupProgress};
 use crate::state::group::Group;
 use listcast_directory::Context;
@@ -37,7 +38,7 @@ struct Laggards {
 
 /// Returns the acks to log and the recipients to remind, and drops the reports that are no longer needed.
 fn review_recipients(
-    context: &Context,
+    (context, live_members): (&Context, LiveMembers),
     (name, group): (&GroupName, &Group),
     watch: &mut Watch,
     lag_index: &mut LagIndex,
@@ -63,7 +64,7 @@ fn review_recipients(
             continue;
         }
         lag_index.insert_group(peer, name, group);
-        let Some(endpoint) = context.directory.find_live_endpoint(&peer) else { continue };
+        let Some(endpoint) = live_members.find_endpoint(recipient) else { continue };
         let reported = reported.map_or_else(Default::default, |reported| *reported);
         let received = reported.get_received(endpoint).unwrap_or_default();
         let needs_notice = is_notice_overdue
@@ -126,6 +127,7 @@ impl Server<'_> {
 
     /// Adds the new acks of the group `name` to `progress`. Returns the number of recipients that it has looked at.
     fn check_group(&mut self, name: GroupName, progress: &mut Vec<GroupProgress>) -> usize {
+        let live_members = self.get_live_members();
         let (now, reconciler) = (self.context.now, &mut self.service.reconciler);
         let Some(group) = self.state.groups.get(&name) else {
             reconciler.watches.groups.remove(&name);
@@ -135,7 +137,8 @@ impl Server<'_> {
         if watch.check_time.take_if(|time| *time <= now).is_none() {
             return 0;
         }
-        let (recipients, laggards) = review_recipients(self.context, (&name, group), watch, &mut reconciler.lag_index);
+        let (recipients, laggards) =
+            review_recipients((self.context, live_members), (&name, group), watch, &mut reconciler.lag_index);
         let timeout = get_report_timeout(self.context, get_size_class(group));
         let mut arrivals = Vec::new();
         if watch.reminder_time <= now {

@@ -85,7 +85,7 @@ impl Server<'_> {
         let is_owed =
             |recipient: &&Recipient| recipient.iter_owed_ranges(first - 1, last).next() == Some((first, last));
         let listed = recipients.filter(is_owed).filter_map(|recipient| {
-            let endpoint = recipient.find_live_endpoint(self.context.directory)?;
+            let endpoint = self.get_live_members().find_endpoint(recipient)?;
             let find_received = || {
                 self.service.reconciler.watches.groups.get(name)?.reports.get(&recipient.peer)?.get_received(endpoint)
             };
@@ -235,7 +235,7 @@ impl Server<'_> {
 
     pub(in crate::service) fn handle_get_destinations(&mut self, from: Endpoint, token: u64, name: &GroupName) {
         let result = self.find_existing_group(name).map(|group| {
-            group.iter_members().filter_map(|member| member.find_live_endpoint(self.context.directory)).collect()
+            group.iter_members().filter_map(|member| self.get_live_members().find_endpoint(member)).collect()
         });
         if !self.is_backlogged() {
             self.append_barrier();

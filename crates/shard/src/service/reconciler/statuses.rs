@@ -105,7 +105,7 @@ impl Server<'_> {
         let common_status = median.map(|recipient| self.create_status(name, Some(group), Some(recipient)));
         let mut destinations = Vec::new();
         for recipient in recipients.into_iter().filter(|recipient| is_behind(recipient, group.last_sequence)) {
-            let Some(endpoint) = recipient.find_live_endpoint(self.context.directory) else { continue };
+            let Some(endpoint) = self.get_live_members().find_endpoint(recipient) else { continue };
             if common_status
                 .as_ref()
                 .is_some_and(|status| *status == self.create_status(name, Some(group), Some(recipient)))
@@ -133,7 +133,7 @@ impl Server<'_> {
 
     /// Lets the process of `peer` forget a membership that the shard has dropped without its ack.
     pub(in crate::service) fn announce_dropped_membership(&mut self, name: &GroupName, peer: PeerId) {
-        if let Some(endpoint) = self.context.directory.find_live_endpoint(&peer) {
+        if let Some(endpoint) = self.get_live_members().find_peer_endpoint(peer) {
             self.service.reconciler.queue_status((endpoint, peer), name, true);
         }
     }

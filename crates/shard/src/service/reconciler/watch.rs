@@ -319,7 +319,7 @@ impl Server<'_> {
             return self.confirm_device_stall(name, peer, max_age);
         }
         let (Some(endpoint), Some(group)) =
-            (self.context.directory.find_live_endpoint(&peer), self.state.groups.get(name))
+            (self.get_live_members().find_peer_endpoint(peer), self.state.groups.get(name))
         else {
             return true;
         };
