@@ -494,6 +494,10 @@ impl Inbox {
             self.mark_changed_if_present(key);
             self.resume_time = Some(now);
         }
+        for key in self.buffers.expire_reads(now) {
+            self.mark_changed_if_present(key);
+            self.resume_time = Some(now);
+        }
     }
 
     fn mark_changed_if_present(&mut self, key: Key) {
@@ -508,6 +512,7 @@ impl Inbox {
             .flatten()
             .chain(self.absence.poll_timeout())
             .chain(self.waits.poll_timeout())
+            .chain(self.buffers.poll_timeout())
             .chain(self.resume_time)
             .min()
     }

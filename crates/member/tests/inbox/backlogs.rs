@@ -5,11 +5,13 @@ use crate::harness::*;
 use listcast_group::Sequence;
 use listcast_group::delivery::{BehindMask, Broadcast, FetchAnswer};
 use listcast_group::protocol::{Interval, ToMember};
-use listcast_member::MemorySpool;
+use listcast_member::{BlockId, MemorySpool, Spool};
 use listcast_wire::{DestinationSet, Lane, PeerIndex, ThresholdKind};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 const ROUND_TRIP: Duration = Duration::from_millis(60);
@@ -169,6 +171,55 @@ fn live_messages_beyond_the_memory_are_kept_in_the_spool_and_not_fetched() {
     (0..2).for_each(|number| assert_delivered_in_order(&harness, number, 5000));
     let statistics = harness.member.statistics();
     assert_eq!((statistics.buffered_bytes, statistics.spooled_bytes), (0, 0));
+}
+
+/// A spool that finishes no read while `is_hung` is set.
+struct HangingSpool {
+    spool: MemorySpool,
+    is_hung: Arc<AtomicBool>,
+}
+
+impl Spool for HangingSpool {
+    fn has_room(&self) -> bool {
+        self.spool.has_room()
+    }
+
+    fn write_block(&mut self, id: BlockId, bytes: bytes::Bytes) {
+        self.spool.write_block(id, bytes);
+    }
+
+    fn start_read(&mut self, id: BlockId) {
+        self.spool.start_read(id);
+    }
+
+    fn poll_read(&mut self) -> Option<(BlockId, Option<bytes::Bytes>)> {
+        if self.is_hung.load(Ordering::Relaxed) { None } else { self.spool.poll_read() }
+    }
+
+    fn remove_block(&mut self, id: BlockId) {
+        self.spool.remove_block(id);
+    }
+}
+
+#[test]
+fn messages_of_a_hung_spool_are_fetched_and_it_is_used_again_once_it_answers() {
+    let (mut harness, is_hung) = (create_backlogs(2, 100, usize::MAX), Arc::new(AtomicBool::new(true)));
+    harness
+        .member
+        .set_spool(Box::new(HangingSpool { spool: MemorySpool::new(1 << 30, None), is_hung: is_hung.clone() }));
+    (0..2).for_each(|number| send_live_messages(&mut harness, number, 101..=5000));
+    assert!(harness.member.statistics().spooled_bytes > 30 << 20);
+    let (round_trip_count, _) = run_until_delivered(&mut harness, 10_000);
+    assert!(ROUND_TRIP * (round_trip_count as u32) < 10 * SECOND, "{round_trip_count} round trips");
+    (0..2).for_each(|number| assert_delivered_in_order(&harness, number, 5000));
+    for (number, is_still_hung) in [(0, true), (1, false)] {
+        is_hung.store(is_still_hung, Ordering::Relaxed);
+        harness.advance_time(SECOND);
+        send_live_messages(&mut harness, number, 5002..=10_000);
+        assert_eq!(harness.member.statistics().spooled_bytes == 0, is_still_hung);
+        run_until_delivered(&mut harness, 15_000 + 5000 * number);
+        assert_delivered_in_order(&harness, number, 10_000);
+    }
 }
 
 #[test]

@@ -10,10 +10,11 @@ use super::table::Key;
 use listcast_group::Sequence;
 use listcast_group::delivery::MessageBatch;
 use listcast_group::protocol::Message;
-use listcast_wire::{Threshold, ThresholdKind, decode, encode};
+use listcast_wire::{Threshold, ThresholdKind, Time, decode, encode};
 use range_set::RangeSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// At this size in memory, the messages of [`Origin::Multicast`] move to the spool. If it has no room, the buffers are full.
 const MAX_MULTICAST_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::CatchUp, 8 << 20, 8 << 10);
@@ -26,6 +27,8 @@ pub(super) const PREFETCH_BYTES: Threshold<usize> = Threshold::new(ThresholdKind
 const BLOCK_BYTES: Threshold<usize> = Threshold::new(ThresholdKind::CatchUp, 64 << 10, 2 << 10);
 /// The blocks of one group that are read ahead.
 const READ_AHEAD_BLOCK_COUNT: usize = 16;
+/// A spool whose read takes this long is given up until that has finished, and its messages are fetched again.
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The buffers are also full at this count. A block takes about 200 bytes of memory, even while it is in the spool.
 const MAX_BLOCK_COUNT: usize = 1 << 18;
 
@@ -128,6 +131,10 @@ pub(super) struct MessageBuffers {
     /// The position and the size of each block that is being read.
     reads: FxHashMap<BlockId, ((Key, Sequence), usize)>,
     reading_bytes: usize,
+    /// One of `reads`, and when it times out.
+    timed_read: Option<(BlockId, Time)>,
+    /// Whether `reads` have timed out. No block is in the spool then.
+    is_spool_stalled: bool,
 }
 
 impl MessageBuffers {
@@ -240,16 +247,24 @@ impl MessageBuffers {
         self.spool_multicasts();
         if self.totals.resident_bytes[Origin::Request as usize] >= MAX_REQUESTED_BYTES.get() {
             self.spool_blocks(Origin::Request);
-            let is_requested = |block: &Block| matches!(block.content, Content::Resident(Origin::Request, _));
-            let blocks = self.groups.iter().flat_map(|(&key, group)| group.blocks.iter().map(move |next| (key, next)));
-            let ends = blocks.filter(|(_, block)| is_requested(block)).map(|(key, block)| (key, block.last));
-            Vec::from_iter(ends).into_iter().for_each(|end| self.remove_block(end));
+            self.remove_blocks(|content| matches!(content, Content::Resident(Origin::Request, _)));
         }
+    }
+
+    /// Drops the blocks whose content `is_removed`, and returns the group of each.
+    fn remove_blocks(&mut self, is_removed: impl Fn(&Content) -> bool) -> Vec<Key> {
+        let blocks = self.groups.iter().flat_map(|(&key, group)| group.blocks.iter().map(move |next| (key, next)));
+        let ends = blocks.filter(|(_, block)| is_removed(&block.content)).map(|(key, block)| (key, block.last));
+        let ends = Vec::from_iter(ends);
+        ends.iter().for_each(|&end| self.remove_block(end));
+        ends.into_iter().map(|(key, _)| key).collect()
     }
 
     /// Moves the blocks of `origin` to the spool while it has room.
     fn spool_blocks(&mut self, origin: Origin) {
-        let Some(spool) = self.spool.as_mut().filter(|spool| spool.has_room()) else { return };
+        let Some(spool) = self.spool.as_mut().filter(|spool| !self.is_spool_stalled && spool.has_room()) else {
+            return;
+        };
         for block in self.groups.values_mut().flat_map(|group| &mut group.blocks) {
             if let Content::Resident(own_origin, messages) = &block.content
                 && *own_origin == origin
@@ -386,6 +401,26 @@ impl MessageBuffers {
         Some(end.0)
     }
 
+    /// Drops all spooled blocks if a read has timed out, and returns the group of each. Must follow [`Self::poll_read`].
+    pub fn expire_reads(&mut self, now: Time) -> Vec<Key> {
+        self.is_spool_stalled &= !self.reads.is_empty();
+        self.timed_read.take_if(|(id, _)| !self.reads.contains_key(id));
+        if self.timed_read.is_none() && !self.is_spool_stalled {
+            self.timed_read = self.reads.keys().next().map(|&id| (id, now + READ_TIMEOUT));
+        }
+        if self.timed_read.take_if(|(_, deadline)| *deadline <= now).is_none() {
+            return Vec::new();
+        }
+        tracing::warn!(timeout = ?READ_TIMEOUT, "a read of the spool has timed out, so its messages will be fetched instead");
+        (self.is_spool_stalled, self.reading_bytes) = (true, 0);
+        self.reads.values_mut().for_each(|(_, byte_count)| *byte_count = 0);
+        self.remove_blocks(|content| matches!(content, Content::Spooled(_)))
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.timed_read.map(|(_, deadline)| deadline)
+    }
+
     /// Panics if the ranges, the blocks and the sizes disagree, or the memory exceeds its limits.
     pub fn check_invariants(&self) {
         let mut totals = Totals::default();
@@ -410,6 +445,7 @@ impl MessageBuffers {
             }
         }
         assert_eq!(totals, self.totals);
+        assert!(!self.is_spool_stalled || totals.spooled_bytes == 0);
         assert!(totals.resident_bytes[Origin::Request as usize] < 2 * MAX_REQUESTED_BYTES.get());
         assert_eq!(self.reads.values().map(|(_, byte_count)| byte_count).sum::<usize>(), self.reading_bytes);
         assert_eq!(self.read_queue.len(), self.read_positions.len());
