@@ -13,3 +13,5 @@ If all 2,048 waited for their repetition behind a new message of another group, 
 - **Fix:** One new delivery may exceed the limit while no other awaits the client. If that connection is lost too, the delivery is repeated before the later ones of its group. So each group adds at most one, and the stored state has room for the 512 groups of a session.
 - **Test:** `test_open_deliveries_of_other_groups_end_no_session`.
 - **Cost:** Until the repetitions are through, new deliveries take turns. The session still ends at 2,560, which needs over 500 lost connections that each leave a further retained value or upgraded QoS in front of the repetitions.
+
+The fix of [1558](bug-1558-held-identifiers-exceed-receive-maximum.md) has replaced this mechanism, and the session no longer ends.

@@ -101,6 +101,37 @@ def test_identifier_that_the_receiver_holds_is_released_before_its_reuse(cluster
     assert (publish.payload, publish.packet_id in held_ids, notices) == (b"after", False, ["restored", "lost"])
 
 
+def test_paho_with_manual_acks_gets_the_messages_after_a_restore(cluster, edge, tmp_path):
+    """In that mode, Paho answers no PUBREL of an identifier that it does not hold."""
+    reader = MqttClient(edge, "reader")
+    reader.paho.manual_ack_set(True)
+    assert [reader.subscribe("orders", 2), reader.subscribe(GAP_TOPIC)] == [2, 1]
+    edge.run_command("cluster", "backup", tmp_path / "backup")
+    restore_cluster(cluster, edge, tmp_path / "backup")
+    assert reader.resume_session(edge)
+    writer, expected, payloads = MqttClient(edge, "writer"), [str(index) for index in range(300)], []
+    assert {writer.publish("orders", payload, qos=2) for payload in expected} == {0}
+    while len(payloads) < len(expected):
+        message = reader.receive_message()
+        reader.paho.ack(message.mid, message.qos)
+        payloads += [message.payload.decode()] * (message.qos == 2)
+    assert payloads == expected
+
+
+def test_all_identifiers_that_the_receiver_holds_are_released_before_the_first_message(cluster, edge, tmp_path):
+    """mqtt.js counts them toward its Receive Maximum."""
+    client, writer = RawClient(edge, "receiver"), MqttClient(edge, "first")
+    client.subscribe_filters("orders", GAP_TOPIC, qos=2)
+    edge.run_command("cluster", "backup", tmp_path / "backup")
+    assert {writer.publish("orders", "before", 2) for _ in range(100)} == {0}
+    held_ids = {packet.packet_id for packet in client.receive_through(PacketType.PUBLISH, 100, sends_acks=False)}
+    restore_cluster(cluster, edge, tmp_path / "backup")
+    client = RawClient(edge, "receiver")
+    assert MqttClient(edge, "second").publish("orders", "after", 2) == 0
+    packets = client.receive_through(PacketType.PUBLISH, 3)
+    assert (packets[-1].payload, held_ids - {packet.packet_id for packet in packets[:-1]}) == (b"after", set())
+
+
 def test_gap_subscription_outlives_its_membership(edge):
     """A backup that copies the gap group before the subscribe, and the session after it, has the same effect."""
     client = RawClient(edge, "phone")

@@ -8,7 +8,9 @@ use crate::stream::{Change, Stream};
 use crate::subject::check_pattern;
 use crate::topic::move_send;
 use crate::window::{OpenDelivery, Window, is_long_wait};
-use crate::{ConnectionId, Delivery, DeliveryId, DeviceCommand, DeviceEvent, MAX_PENDING_COMMANDS};
+use crate::{
+    ConnectionId, Delivery, DeliveryId, DeviceCommand, DeviceEvent, MAX_PENDING_COMMANDS, OpenGroup, Subscribe,
+};
 use bytes::Bytes;
 use listcast_directory::Context;
 use listcast_group::device::{
@@ -157,6 +159,7 @@ pub(crate) struct Connection {
     /// The state in the session's record, until the device has it.
     loaded_state: Bytes,
     is_restored: bool,
+    may_be_restored: bool,
     /// The commands from before [`DeviceEvent::Connected`]. Their checks need the session's filters.
     deferred_commands: Vec<DeviceCommand>,
     /// Boxed, because a node of the map has room for eleven.
@@ -186,6 +189,7 @@ impl Connection {
             unsaved_states: VecDeque::new(),
             loaded_state: Bytes::new(),
             is_restored: false,
+            may_be_restored: false,
             deferred_commands: Vec::new(),
             streams: BTreeMap::new(),
             window,
@@ -332,10 +336,11 @@ impl Connection {
                     (claim.is_yielding, claim.may_end_filters) = (true, may_end_filters);
                 }
             }
-            DeviceCommand::StartDeliveries => {
-                self.window.is_paused = false;
-                self.advance_blocked_streams(context, shared);
+            DeviceCommand::StartDeliveries { open_groups, max_held_count } if self.window.is_paused => {
+                (self.window.is_paused, self.window.max_held_count) = (false, max_held_count.max(1) as usize);
+                open_groups.into_iter().for_each(|open| self.reserve_window(context, shared, open));
             }
+            DeviceCommand::StartDeliveries { .. } => {}
             DeviceCommand::Disconnect { discards_will, expiry } => {
                 self.begin_closing(context, shared, discards_will || self.phase != Phase::Established, expiry);
             }
@@ -358,7 +363,7 @@ impl Connection {
             DeviceCommand::SaveState(token, state) => self.unsaved_states.push_back((token, state)),
             DeviceCommand::Subscribe(token, request) => {
                 let result = check_pattern(&request.pattern).and(self.identity.check_group(&request.group));
-                match result.and(self.check_filter_count(&request.group, &request.pattern)) {
+                match result.and(self.check_filter_count(&request)) {
                     Ok(()) => {
                         self.push_change(context, shared, request.group.clone(), token, Change::Subscribe(request))
                     }
@@ -391,14 +396,18 @@ impl Connection {
         self.deferred_commands.len() + self.streams.values().map(|stream| stream.get_change_count()).sum::<usize>()
     }
 
-    fn check_filter_count(&self, group: &GroupName, pattern: &str) -> Result<(), OperationError> {
-        let patterns = self.streams.get(group).map(|stream| stream.list_future_patterns()).unwrap_or_default();
+    fn check_filter_count(&self, Subscribe { group, pattern, options, .. }: &Subscribe) -> Result<(), OperationError> {
+        let stream = self.streams.get(group);
+        let is_new = stream.is_none_or(|stream| !stream.list_future_patterns().contains(pattern.as_str()));
+        let ends_filter =
+            stream.and_then(|stream| stream.find_filter(pattern)).is_some_and(|old| old.options != *options);
         let count = self.streams.values().map(|stream| stream.list_future_patterns().len()).sum::<usize>();
         let filters = self.streams.values().flat_map(|stream| stream.get_filters());
         let kind = match (count, filters.filter(|filter| filter.end.is_some()).count()) {
-            _ if patterns.contains(pattern) => return Ok(()),
-            (MAX_SUBSCRIPTION_COUNT.., _) => "subscriptions",
-            (_, MAX_SUBSCRIPTION_COUNT..) => "ended subscriptions with unacknowledged messages",
+            (MAX_SUBSCRIPTION_COUNT.., _) if is_new => "subscriptions",
+            (_, MAX_SUBSCRIPTION_COUNT..) if is_new || ends_filter => {
+                "ended subscriptions with unacknowledged messages"
+            }
             _ => return Ok(()),
         };
         let message = format!("a session has at most {MAX_SUBSCRIPTION_COUNT} {kind}");
@@ -422,12 +431,31 @@ impl Connection {
                 self.advance_stream(context, shared, &group);
             }
         }
-        self.advance_blocked_streams(context, shared);
+    }
+
+    fn reserve_window(&mut self, context: &Context, shared: &mut Shared, open: OpenGroup) {
+        let (mut link, streams) = self.open_link(context, shared);
+        match streams.iter_mut().find(|(group, stream)| group.get_hash() == open.hash && stream.open_group.is_none()) {
+            Some((_, stream)) => {
+                link.window.inherited_count += open.delivery_count as usize;
+                stream.open_group = Some(open.into());
+                stream.finish_repetitions(&mut link);
+            }
+            None => link.push_event(DeviceEvent::RepetitionsEnded(open.hash)),
+        }
+    }
+
+    /// Removes the first blocked stream for which the window has room.
+    fn pop_blocked_group(&mut self) -> Option<GroupName> {
+        let Self { window, streams, .. } = self;
+        let has_room = |group| window.has_room(streams.get(group).is_some_and(|stream| stream.is_repeating()));
+        let index = window.has_room(true).then(|| window.blocked_groups.iter().position(has_room))??;
+        window.blocked_groups.remove(index)
     }
 
     fn advance_blocked_streams(&mut self, context: &Context, shared: &mut Shared) {
-        while self.window.has_room()
-            && let Some(group) = self.window.blocked_groups.pop_front()
+        while self.is_open()
+            && let Some(group) = self.pop_blocked_group()
         {
             self.streams.get_mut(&group).into_iter().for_each(|stream| stream.is_blocked = false);
             self.advance_stream(context, shared, &group);
@@ -463,6 +491,7 @@ impl Connection {
 
     /// Takes the connection's own next steps.
     pub fn advance(&mut self, context: &Context, shared: &mut Shared) {
+        self.advance_blocked_streams(context, shared);
         if self.phase == Phase::Established && self.window.size == 0 && self.streams.is_empty() {
             self.begin_closing(context, shared, false, None);
         }
@@ -546,9 +575,9 @@ impl Connection {
         &mut self,
         context: &Context,
         shared: &mut Shared,
-        SessionState { groups, due_will, front_end_state, is_restored, has_displaced_will }: SessionState,
+        SessionState { groups, due_will, front_end_state, is_restored, has_displaced_will, may_be_restored }: SessionState,
     ) {
-        (self.loaded_state, self.is_restored) = (front_end_state, is_restored);
+        (self.loaded_state, self.is_restored, self.may_be_restored) = (front_end_state, is_restored, may_be_restored);
         for (group, filters) in groups {
             self.streams.entry(group.clone()).or_insert_with(|| Stream::new(group).into()).load_filters(filters);
         }
@@ -577,6 +606,7 @@ impl Connection {
             subscriptions,
             state,
             is_restored: self.is_restored,
+            may_be_restored: self.may_be_restored,
         };
         self.push_event(shared, event);
         for command in std::mem::take(&mut self.deferred_commands) {

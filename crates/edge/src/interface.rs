@@ -179,7 +179,19 @@ impl Publication {
     }
 }
 
-/// Adds a filter, or replaces the options of the one with the same group and pattern.
+/// A group in which the device holds deliveries of an earlier connection, and waits for their repetition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct OpenGroup {
+    /// The hash of the group's name.
+    pub hash: u64,
+    /// The last of those messages.
+    pub last_sequence: Sequence,
+    /// Their number.
+    pub delivery_count: u32,
+}
+
+/// Adds a filter, or replaces the options of the one with the same group and pattern. With protocol version 6, the earlier
+/// messages keep the old options, so that a repeated delivery equals the first.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Subscribe {
     /// The group.
@@ -231,7 +243,12 @@ pub enum DeviceCommand {
     /// Acknowledges the deliveries up to this one.
     Ack(DeliveryId),
     /// Ends [`ConnectOptions::is_paused`].
-    StartDeliveries,
+    StartDeliveries {
+        /// Each is answered by [`DeviceEvent::RepetitionsEnded`].
+        open_groups: Vec<OpenGroup>,
+        /// Until then, any other delivery waits while theirs and the unacknowledged ones are this many.
+        max_held_count: u32,
+    },
     /// Drops the will at once. A disconnect does that only after the publications, which may outlast the connection.
     DiscardWill,
     /// Says that the device has gone before [`DeviceEvent::Connected`], and has left requests. The claim then waits while it
@@ -256,7 +273,7 @@ impl DeviceCommand {
         !matches!(
             self,
             Self::Ack(_)
-                | Self::StartDeliveries
+                | Self::StartDeliveries { .. }
                 | Self::DiscardWill
                 | Self::YieldClaim { .. }
                 | Self::Disconnect { .. }
@@ -332,6 +349,8 @@ pub enum DeviceEvent {
         /// Whether a restore or a forced recovery may have undone changes of the filters and the state. It holds for each
         /// connection until the next [`DeviceCommand::SaveState`].
         is_restored: bool,
+        /// The same, for a start of the shard that cannot rule out a restore. Usually nothing is undone.
+        may_be_restored: bool,
     },
     /// The filter is saved, and gets every matching message from this sequence on.
     Subscribed(u64, Result<Sequence, OperationError>),
@@ -351,6 +370,8 @@ pub enum DeviceEvent {
     /// The message of this unacknowledged delivery has been deleted. A front end that still has it must drop it, and
     /// acknowledge it as usual.
     Deleted(DeliveryId),
+    /// No later delivery repeats a message of the [`OpenGroup`] with this hash.
+    RepetitionsEnded(u64),
     /// The last event. It is `Ok` after [`DeviceCommand::Disconnect`], once the acks are saved. The outcome of each
     /// unanswered command is unknown.
     Closed(Result<(), OperationError>),
@@ -361,7 +382,12 @@ impl DeviceEvent {
     pub fn is_answer(&self) -> bool {
         !matches!(
             self,
-            Self::Connected { .. } | Self::Delivery(..) | Self::Deleted(_) | Self::ReleaseRequested | Self::Closed(_)
+            Self::Connected { .. }
+                | Self::Delivery(..)
+                | Self::Deleted(_)
+                | Self::RepetitionsEnded(_)
+                | Self::ReleaseRequested
+                | Self::Closed(_)
         )
     }
 }

@@ -28,7 +28,7 @@ pub use edge::{Edge, EdgeStatistics};
 pub use gate::CommandGate;
 pub use interface::{
     Account, ConnectOptions, ConnectionId, Delivery, DeliveryId, DeviceCommand, DeviceEvent, DeviceMessage,
-    MAX_PENDING_COMMANDS, MAX_WINDOW, Publication, Subscribe, Will, get_device_id,
+    MAX_PENDING_COMMANDS, MAX_WINDOW, OpenGroup, Publication, Subscribe, Will, get_device_id,
 };
 pub use listcast_group::device::{
     Filter, FilterEnd, MAX_STATE_BYTES, MAX_STORED_FILTER_COUNT, MAX_SUBJECT_BYTES, MAX_SUBSCRIPTION_COUNT, UserToken,

@@ -27,6 +27,9 @@ pub(crate) struct Window {
     /// It is 0 for an adoption.
     pub size: u32,
     pub is_paused: bool,
+    /// The deliveries of earlier connections that the device holds, and the most that it can hold with those of this one.
+    pub inherited_count: usize,
+    pub max_held_count: usize,
     pub deliveries: VecDeque<OpenDelivery>,
     last_id: DeliveryId,
     /// The streams that wait for room, which they get in turn.
@@ -38,11 +41,23 @@ pub(crate) struct Window {
 impl Window {
     pub fn new(size: u32, is_paused: bool, now: Time) -> Self {
         let (deliveries, blocked_groups) = Default::default();
-        Self { size, is_paused, deliveries, last_id: 0, blocked_groups, activity_time: now }
+        let (inherited_count, max_held_count) = (0, size as usize);
+        Self {
+            size,
+            is_paused,
+            inherited_count,
+            max_held_count,
+            deliveries,
+            last_id: 0,
+            blocked_groups,
+            activity_time: now,
+        }
     }
 
-    pub fn has_room(&self) -> bool {
-        self.deliveries.len() < self.size as usize && !self.is_paused
+    pub fn has_room(&self, is_repetition: bool) -> bool {
+        self.deliveries.len() < self.size as usize
+            && (is_repetition || self.deliveries.len() + self.inherited_count < self.max_held_count)
+            && !self.is_paused
     }
 
     /// Returns whether the edge has waited for the device during the whole last `period`.

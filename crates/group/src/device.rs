@@ -133,9 +133,18 @@ pub struct SessionState {
     pub is_restored: bool,
     /// Whether the owner's claim has displaced a delayed will, which only [`DeviceAction::ClearDueWill`] cancels.
     pub has_displaced_will: bool,
+    /// Like `is_restored`, for a skip of the log. That follows a start from disk images, but also a power loss.
+    pub may_be_restored: bool,
 }
 
-implement_extended_serde!(SessionState { groups, [due_will + is_restored, has_displaced_will], front_end_state });
+impl SessionState {
+    /// The new state follows every restore so far.
+    pub fn set_front_end_state(&mut self, state: Bytes) {
+        (self.front_end_state, self.is_restored, self.may_be_restored) = (state, false, false);
+    }
+}
+
+implement_extended_serde!(SessionState { groups, [due_will + is_restored, has_displaced_will, may_be_restored], front_end_state });
 
 /// Separates the sessions of one name by their tenants. Each is the record of another device, in the same shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

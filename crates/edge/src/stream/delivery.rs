@@ -85,6 +85,30 @@ impl Stream {
         range.filter(|&(_, last)| last < Sequence::MAX)
     }
 
+    /// Returns whether the next delivery precedes or repeats one that the device holds.
+    pub fn is_repeating(&self) -> bool {
+        self.open_group.as_ref().is_some_and(|open| {
+            // No message has a skipped sequence, which a rollback has undone.
+            let mut skipped_ranges = self.status.iter().flat_map(|status| &status.skipped_ranges);
+            let skipped = skipped_ranges.find(|&&(first, last)| (first..=last).contains(&open.last_sequence));
+            let last_sequence = skipped.map_or(open.last_sequence, |&(first, _)| first.saturating_sub(1));
+            self.find_last_sequence().is_some_and(|last| self.delivered < last.min(last_sequence))
+        })
+    }
+
+    /// Returns the room of the inherited deliveries to the other streams, once none is left to repeat.
+    pub fn finish_repetitions(&mut self, link: &mut Link) {
+        let is_repeating = self.is_repeating();
+        if let Some(open) = self.open_group.take_if(|_| !is_repeating) {
+            link.window.inherited_count -= open.delivery_count as usize;
+            link.push_event(DeviceEvent::RepetitionsEnded(open.hash));
+        }
+    }
+
+    pub(super) fn has_room(&self, link: &Link) -> bool {
+        link.window.has_room(self.is_repeating())
+    }
+
     pub(super) fn wait_for_window(&mut self, link: &mut Link) {
         self.value_reads.iter_mut().for_each(|read| read.is_delayed = true);
         if !std::mem::replace(&mut self.is_blocked, true) {
@@ -147,7 +171,7 @@ impl Stream {
         let limit = self.value_reads.front().map_or(limit, |read| limit.min(read.get_last_sequence()));
         let had_due_values = self.has_due_values();
         while let Some((through, delivery)) = self.find_next_delivery(link, limit) {
-            if delivery.is_some() && !link.window.has_room() {
+            if delivery.is_some() && !self.has_room(link) {
                 self.wait_for_window(link);
                 break;
             }
@@ -218,7 +242,7 @@ impl Stream {
             }
             (Some((through, Content::Lost)), _) => create_gap(through.min(limit), GapReason::Lost),
             (Some((through, _)), _) => Some((through.min(limit), None)),
-            (None, None) if link.window.has_room() => {
+            (None, None) if self.has_room(link) => {
                 link.fetch_messages(&self.group, (after, limit));
                 None
             }

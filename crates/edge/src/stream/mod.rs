@@ -8,7 +8,7 @@ mod values;
 use crate::connection::Link;
 use crate::outbox::{Caller, Timer};
 use crate::subject::{PrefixHash, hash_pattern_prefix};
-use crate::{Delivery, DeliveryId};
+use crate::{Delivery, DeliveryId, OpenGroup};
 use listcast_group::delivery::GroupStatus;
 use listcast_group::device::{DeviceAck, DeviceAction, Filter, FilterEnd};
 use listcast_group::{GroupName, Operation, OperationError, Response, Sequence};
@@ -82,6 +82,8 @@ pub(crate) struct Stream {
     removal: Removal,
     /// Whether the stream waits in its connection's queue for room in the window.
     pub is_blocked: bool,
+    /// The deliveries of earlier connections that the device holds, until the stream has passed them.
+    pub open_group: Option<Box<OpenGroup>>,
 }
 
 impl Stream {
@@ -107,6 +109,7 @@ impl Stream {
             unacknowledged_count: 0,
             removal: Removal::None,
             is_blocked: false,
+            open_group: None,
         }
     }
 
@@ -195,10 +198,10 @@ impl Stream {
     }
 
     /// Saves the filters for which `is_kept` holds, with `added`, and without those that are complete.
-    fn replace_filters(&mut self, link: &mut Link, is_kept: impl Fn(&Filter) -> bool, added: Option<Filter>) {
+    fn replace_filters(&mut self, link: &mut Link, is_kept: impl Fn(&Filter) -> bool, added: Vec<Filter>) {
         let is_completed = |filter: &Filter| self.is_complete(filter);
         self.has_completed_filters = self.get_filters().iter().filter(|filter| !is_kept(filter)).count()
-            == usize::from(added.as_ref().is_some_and(is_completed));
+            == usize::from(added.last().is_some_and(is_completed));
         let filters = self.get_filters().iter().filter(|filter| is_kept(filter)).cloned().chain(added);
         self.save_filters(link, Some(filters.filter(|filter| !self.is_complete(filter)).collect()));
     }
@@ -234,7 +237,10 @@ impl Stream {
     }
 
     pub fn advance(&mut self, link: &mut Link) {
-        while self.call.is_none() && self.take_step(link) {}
+        while self.call.is_none() && self.take_step(link) {
+            self.finish_repetitions(link);
+        }
+        self.finish_repetitions(link);
     }
 
     /// Returns whether a further step may be possible.
@@ -243,7 +249,7 @@ impl Stream {
             return true;
         }
         if self.has_complete_filter() {
-            self.replace_filters(link, |_| true, None);
+            self.replace_filters(link, |_| true, Vec::new());
         } else if self.has_acknowledged_read() {
             self.save_acknowledged_reads(link);
             return true;
@@ -286,7 +292,11 @@ impl Stream {
         match (self.removal, self.find_stored_removal()) {
             (Removal::Acknowledged, stored) => {
                 self.removal = Removal::None;
-                self.replace_filters(link, |filter| stored.is_some() && filter.get_last_sequence().is_some(), None);
+                self.replace_filters(
+                    link,
+                    |filter| stored.is_some() && filter.get_last_sequence().is_some(),
+                    Vec::new(),
+                );
             }
             (Removal::Delivered(last_sequence), None)
                 if !self.changes.is_empty() && link.context.directory.is_version_6_active() =>
@@ -294,10 +304,10 @@ impl Stream {
                 let end = Some(FilterEnd::Removed(last_sequence));
                 let notice =
                     Filter { pattern: String::new(), options: 0, first_sequence: 1, end, value_boundary: None };
-                self.replace_filters(link, |_| false, Some(notice));
+                self.replace_filters(link, |_| false, vec![notice]);
             }
             (Removal::None, Some(last_sequence)) if link.is_serving => {
-                if !link.window.has_room() {
+                if !self.has_room(link) {
                     self.wait_for_window(link);
                     return false;
                 }

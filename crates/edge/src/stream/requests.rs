@@ -93,7 +93,7 @@ impl Stream {
         self.changes.front().map_or(!link.window.is_paused, |pending| matches!(pending.change, Change::Unsubscribe(_)))
     }
 
-    pub(super) fn find_filter(&self, pattern: &str) -> Option<&Filter> {
+    pub fn find_filter(&self, pattern: &str) -> Option<&Filter> {
         self.get_filters().iter().find(|filter| is_current_filter(filter, pattern))
     }
 
@@ -173,7 +173,13 @@ impl Stream {
                     true => is_stored.then_some(boundary),
                     false => existing.and_then(|filter| filter.value_boundary),
                 };
-                let first_sequence = existing.map_or(boundary, |filter| filter.first_sequence);
+                let replaced = existing.filter(|filter| filter.options != options);
+                let ended = replaced.filter(|_| link.context.directory.is_version_6_active()).map(|filter| Filter {
+                    end: Some(FilterEnd::Unsubscribed(boundary.saturating_sub(1))),
+                    value_boundary: None,
+                    ..filter.clone()
+                });
+                let first_sequence = existing.filter(|_| ended.is_none()).map_or(boundary, |next| next.first_sequence);
                 let added = Filter { pattern: pattern.clone(), options, first_sequence, end: None, value_boundary };
                 let is_saved = existing == Some(&added);
                 if needs_read {
@@ -188,7 +194,8 @@ impl Stream {
                     return self.finish_change(link, DeviceEvent::Subscribed(token, Ok(first_sequence)));
                 }
                 self.changes[0].is_new_filter = is_new_filter;
-                self.replace_filters(link, |filter| !is_current_filter(filter, pattern), Some(added));
+                let added = ended.into_iter().chain([added]).collect();
+                self.replace_filters(link, |filter| !is_current_filter(filter, pattern), added);
             }
         }
         false
@@ -209,7 +216,7 @@ impl Stream {
                 }
                 let filter = Filter { value_boundary: None, ..filter };
                 let ended = Filter { end: Some(FilterEnd::Unsubscribed(last_sequence)), ..filter };
-                self.replace_filters(link, |filter| !is_current_filter(filter, pattern), Some(ended));
+                self.replace_filters(link, |filter| !is_current_filter(filter, pattern), vec![ended]);
             }
         }
         false
@@ -226,7 +233,7 @@ impl Stream {
         if pattern.is_none() {
             self.removal = super::Removal::None;
         }
-        self.replace_filters(link, is_kept, None);
+        self.replace_filters(link, is_kept, Vec::new());
         false
     }
 }

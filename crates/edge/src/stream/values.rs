@@ -122,7 +122,7 @@ impl Stream {
     /// Gives the pending subscribe its read. That starts at once, unless its page would wait behind many values.
     pub(super) fn start_first_values(&mut self, link: &mut Link, mut read: ValueRead) {
         let waiting_count = self.value_reads.iter().map(|read| read.page.len()).sum::<usize>();
-        if (link.window.has_room() || link.window.is_paused) && waiting_count < VALUE_PAGE_LENGTH as usize {
+        if (self.has_room(link) || link.window.is_paused) && waiting_count < VALUE_PAGE_LENGTH as usize {
             let operation = read.request_page(self.status.as_ref().map_or(0, |status| status.log_index));
             self.start_call(link, StreamCall::ReadFirstValues, &self.group.clone(), operation);
         }
@@ -146,9 +146,9 @@ impl Stream {
 
     /// Takes a step of the first read. Returns false if none is due, or it waits for the window.
     pub(super) fn deliver_values(&mut self, link: &mut Link) -> bool {
-        let is_due = self.has_due_values();
+        let (is_due, has_room) = (self.has_due_values(), self.has_room(link));
         let Some(read) = self.value_reads.front_mut().filter(|_| is_due) else { return false };
-        read.is_delayed |= !link.window.has_room();
+        read.is_delayed |= !has_room;
         let is_outdated = read.is_outdated(link.shared.routes.get_route(&self.group));
         let status_index = self.status.as_ref().map_or(0, |status| status.log_index);
         if read.is_finished() {
@@ -158,7 +158,7 @@ impl Stream {
                 self.unacknowledged_reads.push(UnacknowledgedRead { pattern, delivery_count });
             }
             self.value_reads.shrink_to_fit();
-        } else if !link.window.has_room() {
+        } else if !has_room {
             self.wait_for_window(link);
             return false;
         } else if is_outdated && link.context.directory.is_version_6_active() {

@@ -2,11 +2,11 @@
 
 use super::filters::{FilterOptions, is_gap_group};
 use super::{Connection, Phase};
-use crate::exchanges::{MAX_CONCURRENT_DELIVERY_COUNT, MAX_DELIVERY_COUNT, MAX_GROUP_COUNT, RESTORE_PACKET_ID};
+use crate::exchanges::{MAX_GROUP_COUNT, RESTORE_PACKET_ID};
 use crate::message::read_properties;
 use crate::topic::{GAP_TOPIC, join_topic, sanitize_topic};
 use crate::user::find_session_user;
-use listcast_edge::{Delivery, DeliveryId, DeviceMessage};
+use listcast_edge::{Delivery, DeliveryId, DeviceCommand, DeviceMessage, MAX_WINDOW};
 use listcast_group::{GroupName, Sequence};
 use rmqtt_codec::types::Publish;
 use rmqtt_codec::v5::{Packet, PublishAck, PublishAck2, PublishAck2Reason, PublishProperties, QoS, UserProperties};
@@ -39,13 +39,14 @@ pub(super) struct Window {
     /// The connection's identifiers at QoS 1, once it has reserved them.
     first_packet_id: Option<NonZeroU16>,
     packet_id_count: u16,
+    receive_maximum: u16,
 }
 
 impl Window {
-    pub fn new(size: u32) -> Self {
+    pub fn new(size: u32, receive_maximum: u16) -> Self {
         let (deliveries, unsent) = Default::default();
         let packet_id_count = MIN_PACKET_ID_COUNT.max(2 * size as u16);
-        Self { acknowledged_id: 0, deliveries, unsent, first_packet_id: None, packet_id_count }
+        Self { acknowledged_id: 0, deliveries, unsent, first_packet_id: None, packet_id_count, receive_maximum }
     }
 
     /// Handles a PUBACK. One for no open packet is ignored.
@@ -74,6 +75,22 @@ impl Window {
 }
 
 impl Connection {
+    /// A client counts the identifiers that it holds toward its Receive Maximum, so their messages need room in that.
+    pub(super) fn create_start_command(&self) -> DeviceCommand {
+        let max_held_count = MAX_WINDOW.min(self.window.receive_maximum.into());
+        DeviceCommand::StartDeliveries { open_groups: self.exchanges.list_open_groups(), max_held_count }
+    }
+
+    /// Releases the inherited identifiers of `group` that no waiting delivery will repeat or pass.
+    pub(super) fn finish_repetitions(&mut self, group: u64) {
+        let last_sequence = self.window.unsent.iter().rev().find_map(|(name, delivery)| match delivery {
+            Delivery::Message(message, _) if name.get_hash() == group => Some(message.sequence),
+            _ => None,
+        });
+        let packet_ids = self.exchanges.pass_later_deliveries(group, last_sequence.unwrap_or(0));
+        self.send_releases(packet_ids);
+    }
+
     pub(super) fn handle_delivery(&mut self, now: Instant, id: DeliveryId, group: GroupName, delivery: Delivery) {
         let Window { acknowledged_id, deliveries, unsent, .. } = &mut self.window;
         assert_eq!(id, *acknowledged_id + (deliveries.len() + unsent.len()) as u64 + 1, "deliveries are consecutive");
@@ -96,7 +113,7 @@ impl Connection {
     }
 
     pub(super) fn handle_ack(&mut self, packet_id: NonZeroU16) {
-        if packet_id == RESTORE_PACKET_ID && self.exchanges.is_restore_unreported() {
+        if packet_id == RESTORE_PACKET_ID && self.exchanges.find_restore_reason().is_some() {
             self.exchanges.mark_restore_reported();
             self.needs_start = true;
         }
@@ -115,24 +132,12 @@ impl Connection {
                 Delivery::Gap { .. } | Delivery::Removed { .. } => &[],
             };
             let is_exactly_once = options.iter().any(|&bits| FilterOptions(bits).get_qos() == QoS::ExactlyOnce);
-            if is_exactly_once
-                && self.exchanges.count_deliveries() >= MAX_CONCURRENT_DELIVERY_COUNT
-                && !self.is_inherited(&group, &delivery)
-            {
-                if let Delivery::Message(message, _) = &delivery {
-                    self.pass_deliveries(&group, message.sequence.saturating_sub(1));
-                }
-                if self.exchanges.awaits_client() {
+            if is_exactly_once {
+                let packet_ids = self.exchanges.release_unknown_ids();
+                self.send_releases(packet_ids);
+                if !self.exchanges.has_free_id() && !self.is_inherited(&group, &delivery) {
                     return self.window.unsent.push_front((group, delivery));
                 }
-                if self.exchanges.count_deliveries() >= MAX_DELIVERY_COUNT {
-                    return self.end_session(now, format!("{MAX_DELIVERY_COUNT} deliveries await their repetition"));
-                }
-            }
-            if is_exactly_once && !self.exchanges.has_free_id() {
-                self.window.unsent.push_front((group, delivery));
-                let packet_ids = self.exchanges.release_unknown_ids();
-                return self.send_releases(packet_ids);
             }
             self.send_delivery(now, &group, delivery);
         }
@@ -237,15 +242,20 @@ impl Connection {
             (None, QoS::AtMostOnce) => (None, Progress::AwaitsWrite),
             (None, QoS::AtLeastOnce) => (Some(self.get_packet_id()), Progress::AwaitsAck),
             (None, QoS::ExactlyOnce) if sequence > 0 && self.exchanges.is_received(group, sequence) => return None,
+            // A value that precedes an open delivery is a repetition, for which the client may have no room at QoS 2.
+            (None, QoS::ExactlyOnce) if sequence == 0 && self.exchanges.is_group_open(group) => {
+                publish.qos = QoS::AtLeastOnce;
+                (Some(self.get_packet_id()), Progress::AwaitsAck)
+            }
             (None, QoS::ExactlyOnce) => {
-                let packet_id = self.exchanges.open_delivery(group, sequence);
+                let packet_id = self.exchanges.open_delivery(group, sequence, self.next_key);
                 (Some(packet_id), Progress::AwaitsCompletion(packet_id))
             }
         };
         let is_sent = self.send_with_alias(Publish { packet_id, ..publish });
         match progress {
             Progress::AwaitsCompletion(packet_id) if !is_sent && inherited_id.is_none() => {
-                self.exchanges.complete_delivery(packet_id)
+                self.exchanges.cancel_delivery(packet_id)
             }
             Progress::AwaitsCompletion(packet_id) if !is_sent => {
                 self.handle_received(PublishAck { packet_id, ..<_>::default() })
@@ -291,14 +301,19 @@ impl Connection {
         }
         // The client's refusal ends the exchange.
         if reason_code as u8 >= 0x80 {
-            return self.complete_delivery(packet_id);
+            self.complete_delivery(packet_id);
+        } else {
+            let reason_code = if is_open { PublishAck2Reason::Success } else { PublishAck2Reason::PacketIdNotFound };
+            self.send_packet(Packet::PublishRelease(PublishAck2 { packet_id, reason_code, ..<_>::default() }));
         }
-        let reason_code = if is_open { PublishAck2Reason::Success } else { PublishAck2Reason::PacketIdNotFound };
-        self.send_packet(Packet::PublishRelease(PublishAck2 { packet_id, reason_code, ..<_>::default() }));
+        let packet_ids = self.exchanges.release_abandoned_ids();
+        self.send_releases(packet_ids);
     }
 
     pub(super) fn complete_delivery(&mut self, packet_id: NonZeroU16) {
-        self.exchanges.complete_delivery(packet_id);
+        if !self.exchanges.complete_delivery(packet_id) {
+            return;
+        }
         let mut deliveries = self.window.deliveries.iter_mut();
         deliveries
             .find(|progress| **progress == Progress::AwaitsCompletion(packet_id))

@@ -29,6 +29,7 @@ pub struct Handshake {
     pub(super) keep_alive_seconds: u16,
     pub(super) needs_metadata: bool,
     pub(super) max_alias_count: u16,
+    pub(super) receive_maximum: u16,
     pub(super) answer: Box<ConnectAck>,
 }
 
@@ -78,6 +79,7 @@ impl Handshake {
             grant,
             keep_alive_seconds: connect.keep_alive,
             max_alias_count: connect.topic_alias_max.min(MAX_ALIAS_COUNT),
+            receive_maximum: connect.receive_max.map_or(u16::MAX, |count| count.get()),
             needs_metadata: connect
                 .user_properties
                 .iter()

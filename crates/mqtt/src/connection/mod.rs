@@ -188,7 +188,15 @@ impl Connection {
         (now, time_ms): (Instant, u64),
         first_key: u64,
     ) -> Self {
-        let Handshake { options, grant, keep_alive_seconds, needs_metadata, max_alias_count, mut answer } = handshake;
+        let Handshake {
+            options,
+            grant,
+            keep_alive_seconds,
+            needs_metadata,
+            max_alias_count,
+            receive_maximum,
+            mut answer,
+        } = handshake;
         (answer.receive_max, answer.max_packet_size) = (RECEIVE_MAXIMUM, Some(codec.get_max_packet_bytes()));
         let keep_alive_seconds =
             answer.server_keepalive_sec.filter(|_| codec.is_version_5()).unwrap_or(keep_alive_seconds);
@@ -232,7 +240,7 @@ impl Connection {
             needs_will_discard: false,
             unanswered_command_count: 0,
             requests: RequestQueue::default(),
-            window: Window::new(options.window),
+            window: Window::new(options.window, receive_maximum),
         }
     }
 
@@ -364,7 +372,10 @@ impl Connection {
     fn handle_packet(&mut self, now: Instant, packet: Packet) -> Result<(), Refusal> {
         match packet {
             Packet::Publish(publish) => self.handle_publish(now, *publish)?,
-            Packet::Subscribe(subscribe) => self.handle_subscribe(now, subscribe)?,
+            Packet::Subscribe(subscribe) => {
+                self.request_confirmation();
+                self.handle_subscribe(now, subscribe)?
+            }
             Packet::Unsubscribe(unsubscribe) => self.handle_unsubscribe(now, unsubscribe)?,
             Packet::PublishAck(answer) => self.handle_ack(answer.packet_id),
             Packet::PublishReceived(answer) => self.handle_received(answer),
@@ -431,9 +442,9 @@ impl Connection {
         }
         self.unanswered_command_count -= usize::from(event.is_answer());
         match event {
-            DeviceEvent::Connected { device, subscriptions, state, is_restored } => {
+            DeviceEvent::Connected { device, subscriptions, state, is_restored, may_be_restored } => {
                 self.device = device;
-                self.load_session(subscriptions, &state, is_restored);
+                self.load_session(subscriptions, &state, is_restored, may_be_restored);
                 self.accept_client(now);
             }
             DeviceEvent::StateSaved(version) => self.release_output(version),
@@ -442,7 +453,8 @@ impl Connection {
             }
             DeviceEvent::Delivery(..) => {}
             DeviceEvent::Deleted(id) if matches!(self.phase, Phase::Open) => self.handle_deletion(id),
-            DeviceEvent::Deleted(_) => {}
+            DeviceEvent::RepetitionsEnded(group) if matches!(self.phase, Phase::Open) => self.finish_repetitions(group),
+            DeviceEvent::Deleted(_) | DeviceEvent::RepetitionsEnded(_) => {}
             DeviceEvent::Published(token, result) => self.handle_published(now, token, result),
             DeviceEvent::Subscribed(token, result) => self.handle_subscribed(now, token, result),
             DeviceEvent::Unsubscribed(token, sequence) => self.handle_answer(now, token, Ok(sequence.is_some())),
@@ -468,7 +480,7 @@ impl Connection {
         let ack = self.window.poll_ack(self.codec.output.is_empty() && self.held_bytes == 0).map(DeviceCommand::Ack);
         let command = ack
             .or_else(|| self.pending_yield.take().map(|may_end_filters| DeviceCommand::YieldClaim { may_end_filters }))
-            .or_else(|| std::mem::take(&mut self.needs_start).then_some(DeviceCommand::StartDeliveries))
+            .or_else(|| std::mem::take(&mut self.needs_start).then(|| self.create_start_command()))
             .or_else(|| std::mem::take(&mut self.needs_will_discard).then_some(DeviceCommand::DiscardWill))
             .or_else(|| (self.unanswered_command_count < MAX_PENDING_COMMANDS).then(|| self.poll_request()).flatten())
             .or_else(

@@ -37,19 +37,28 @@ pub(super) enum Confirmation {
 }
 
 impl Connection {
-    pub(super) fn load_session(&mut self, filters: Vec<(GroupName, Filter)>, state: &[u8], is_restored: bool) {
+    pub(super) fn load_session(
+        &mut self,
+        filters: Vec<(GroupName, Filter)>,
+        state: &[u8],
+        is_restored: bool,
+        may_be_restored: bool,
+    ) {
         let Phase::Claiming(claim) = &mut self.phase else { return };
         let is_valid = state.is_empty() || self.exchanges.load_state(state, create_group_test(&filters)).is_ok();
+        let is_gap_subscribed = filters.iter().any(|(group, filter)| is_gap_group(group) && filter.end.is_none());
         if is_restored {
             self.exchanges.void_exchanges();
+        } else if may_be_restored {
+            self.exchanges.distrust_exchanges(is_gap_subscribed);
         }
-        let is_gap_subscribed = filters.iter().any(|(group, filter)| is_gap_group(group) && filter.end.is_none());
         let is_present = is_valid
             && !(state.is_empty() && filters.is_empty())
             && !self.exchanges.is_unconfirmed()
             && (is_gap_subscribed || !self.exchanges.is_restore_unreported());
         (claim.answer.session_present, claim.is_loaded) = (is_present, true);
         if is_present {
+            self.exchanges.start_identifiers();
             self.confirmation = if state.is_empty() { Confirmation::Implied } else { Confirmation::Stored };
             self.is_gap_subscribed = is_gap_subscribed;
             let filters = self.revoke_filters(filters);
@@ -75,20 +84,27 @@ impl Connection {
         self.codec.encode_packet(Packet::ConnectAck(std::mem::take(&mut claim.answer).into()));
         (self.phase, self.is_accepted, self.last_packet_time) = (Phase::Open, true, now);
         self.send_releases(self.exchanges.list_received_ids());
-        match end_cause {
+        match (end_cause, self.exchanges.find_restore_reason().filter(|_| self.is_gap_subscribed)) {
             // This follows the CONNACK, because clients reconnect after a DISCONNECT, but give up after a refused CONNECT.
-            Some(cause) => self.end_session(now, cause),
+            (Some(cause), _) => self.end_session(now, cause),
             // The deliveries start after its ack, so it needs no room in the window.
-            None if self.exchanges.is_restore_unreported() => {
-                self.send_notice(now, RESTORE_PACKET_ID, &json!({ "reason": "restored" }));
-            }
-            None => self.needs_start = true,
+            (None, Some(reason)) => self.send_notice(now, RESTORE_PACKET_ID, &json!({ "reason": reason })),
+            (None, None) => self.needs_start = true,
+        }
+    }
+
+    /// Gets a packet from a client that has subscribed before its CONNACK, and may send nothing until its first message.
+    /// A client must answer every PUBREL, and no delivery at QoS 2 has this identifier.
+    pub(super) fn request_confirmation(&mut self) {
+        if self.confirmation == Confirmation::Pending {
+            self.send_releases([RESTORE_PACKET_ID]);
         }
     }
 
     /// Must precede the handling of each packet after CONNECT.
     pub(super) fn confirm_session(&mut self) {
-        let is_early = self.has_early_input || self.is_connack_in_flight;
+        // A node of protocol version 5 would serve an unconfirmed session without confirming it.
+        let is_early = self.policy.is_version_6_active && (self.has_early_input || self.is_connack_in_flight);
         self.confirmation = match self.confirmation {
             Confirmation::Stored => return,
             Confirmation::Pending if is_early => return,

@@ -51,7 +51,7 @@ impl Driver {
     fn connect() -> Self {
         let mut driver = Self::start(&[("room", "#")], Bytes::new(), false);
         assert!(driver.take_session_present());
-        assert_eq!(driver.take_commands(), [DeviceCommand::StartDeliveries]);
+        assert!(matches!(driver.take_commands()[..], [DeviceCommand::StartDeliveries { .. }]));
         driver.connection.handle_drained_input(driver.now);
         driver.send_packet(Packet::PingRequest);
         assert_eq!((driver.take_commands(), driver.take_packets()), (vec![], vec![Packet::PingResponse]));
@@ -60,7 +60,8 @@ impl Driver {
 
     /// Returns after the claim of a session with these groups and patterns.
     fn start(filters: &[(&str, &str)], state: Bytes, is_restored: bool) -> Self {
-        let (mut codec, policy, now) = (Codec::new(1000), Arc::new(Policy::default()), Instant::now());
+        let (mut codec, policy, now) =
+            (Codec::new(1000), Arc::new(Policy { is_version_6_active: true, ..Policy::default() }), Instant::now());
         let connect =
             v5::Connect { client_id: "a".into(), keep_alive: 10, session_expiry_interval_secs: 60, ..<_>::default() };
         v5::Codec::default().encode(Packet::Connect(connect.into()), &mut codec.input).unwrap();
@@ -83,6 +84,7 @@ impl Driver {
             subscriptions,
             state,
             is_restored,
+            may_be_restored: false,
         });
         driver
     }
@@ -320,7 +322,10 @@ fn packet_behind_connect_does_not_confirm_a_new_session() {
         let mut first = Driver::start(&[], Bytes::new(), false);
         first.send_packet(create_subscribe("room/#"));
         first.connection.handle_drained_input(first.now);
-        assert!(matches!(first.take_commands()[..], [DeviceCommand::StartDeliveries, DeviceCommand::Subscribe(..)]));
+        assert!(matches!(
+            first.take_commands()[..],
+            [DeviceCommand::StartDeliveries { .. }, DeviceCommand::Subscribe(..)]
+        ));
         if is_confirmed {
             first.send_packet(Packet::PingRequest);
             first.take_commands();
@@ -344,16 +349,20 @@ fn notice_of_a_restore_is_repeated_until_its_ack_and_identifiers_are_released_be
     let [Packet::ConnectAck(_), Packet::Publish(notice)] = &driver.take_packets()[..] else { panic!("no notice") };
     assert_eq!(notice.payload, r#"{"reason":"restored"}"#);
     driver.acknowledge_packet(notice.packet_id.unwrap().get());
-    assert_eq!(driver.take_commands(), [DeviceCommand::StartDeliveries]);
+    assert!(matches!(driver.take_commands()[..], [DeviceCommand::StartDeliveries { .. }]));
     let headers = Headers { properties: vec![("\0q".into(), "2".into())], ..Headers::default() };
-    let message = DeviceMessage { headers, ..create_message(1) };
-    driver.push_delivery(1, Delivery::Message(message.into(), [2].into_iter().collect()));
+    let create_exact_message = |sequence| DeviceMessage { headers: headers.clone(), ..create_message(sequence) };
+    driver.push_delivery(1, Delivery::Message(create_exact_message(1).into(), [2].into_iter().collect()));
+    driver.push_delivery(2, Delivery::Message(create_exact_message(2).into(), [2].into_iter().collect()));
     driver.take_commands();
-    let packets = driver.take_packets();
+    let mut packets = driver.take_packets();
+    // No undone delivery has had an identifier outside the ring.
+    let Some(Packet::Publish(first)) = packets.pop() else { panic!("no PUBLISH") };
+    assert!(first.packet_id.is_some_and(|id| id < notice.packet_id.unwrap()));
     assert!(packets.iter().all(|packet| matches!(packet, Packet::PublishRelease(_))));
-    let Packet::PublishRelease(release) = packets[5].clone() else { unreachable!() };
-    driver.send_packet(Packet::PublishComplete(release.clone()));
-    assert_eq!(driver.take_publish_id(), release.packet_id.get());
+    let [Packet::PublishRelease(first), .., Packet::PublishRelease(last)] = &packets[..] else { unreachable!() };
+    driver.send_packet(Packet::PublishComplete(last.clone()));
+    assert_eq!(driver.take_publish_id(), first.packet_id.get());
 }
 
 #[test]

@@ -3,30 +3,24 @@
 //!
 //! One rule makes them exactly once: no packet leaves and no publication starts before the earlier changes are saved.
 
+mod identifiers;
 #[cfg(test)]
 mod model;
 
 use bytes::Bytes;
+use identifiers::Allocator;
+pub(crate) use identifiers::RESTORE_PACKET_ID;
+use listcast_edge::OpenGroup;
 use listcast_group::Sequence;
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU16;
 
-/// The packet identifiers of deliveries at QoS 2 start here, and those at QoS 1 are lower.
-pub(crate) const FIRST_PACKET_ID: NonZeroU16 = NonZeroU16::new(1 << 15).unwrap();
 /// With these limits, the state fits into [`listcast_edge::MAX_STATE_BYTES`].
 pub(crate) const MAX_PUBLICATION_COUNT: usize = 4096;
-pub(crate) const MAX_DELIVERY_COUNT: usize = MAX_CONCURRENT_DELIVERY_COUNT + listcast_edge::MAX_STORED_FILTER_COUNT;
-/// With this many open deliveries, a new one starts only while all others wait for their repetition. If its connection is
-/// lost, it is repeated before the later messages of its group, so each group exceeds this count by one.
-pub(crate) const MAX_CONCURRENT_DELIVERY_COUNT: usize = 2 * listcast_edge::MAX_WINDOW as usize;
+/// One window of deliveries may await their PUBRECs, and another one the PUBCOMPs of earlier connections.
+const MAX_DELIVERY_COUNT: usize = 2 * listcast_edge::MAX_WINDOW as usize + listcast_edge::MAX_STORED_FILTER_COUNT;
 pub(crate) const MAX_GROUP_COUNT: usize = 2 * listcast_edge::MAX_STORED_FILTER_COUNT;
-/// The identifier of the notice of a restore. Those of all other deliveries at QoS 1 are lower.
-pub(crate) const RESTORE_PACKET_ID: NonZeroU16 = NonZeroU16::new(FIRST_PACKET_ID.get() - 1).unwrap();
-/// After a restore, this many identifiers are released at a time.
-const RELEASE_COUNT: u16 = 32;
-/// Stands for a message that the client may hold, and of which the session knows nothing.
-const UNKNOWN_DELIVERY: OpenDelivery = OpenDelivery { group: 0, sequence: 0, is_received: true };
 
 /// The hash of a group's name.
 type GroupHash = u64;
@@ -63,9 +57,18 @@ struct State {
     /// Whether the client has yet to acknowledge the notice of a restore.
     #[cbor(n(5), default)]
     is_restore_unreported: bool,
-    /// Present after a restore. The client may hold any identifier beyond this many, and would drop a message with that.
+    /// Present after a restore: the first and the end index of the identifiers that the client may hold.
     #[n(6)]
-    released_id_count: Option<u16>,
+    unknown_indexes: Option<(u16, u16)>,
+    /// The offset in the ring of identifiers that has the index 0.
+    #[cbor(n(7), default)]
+    ring_start: u16,
+    /// Like `is_restore_unreported`, for a restore that is only possible.
+    #[cbor(n(8), default)]
+    is_possible_restore_unreported: bool,
+    /// Whether the client may have completed one of `publications` in a history that is undone.
+    #[cbor(n(9), default)]
+    has_doubtful_publications: bool,
 }
 
 /// The exchanges of one connection, and its outputs that wait for a save.
@@ -84,12 +87,15 @@ pub(crate) struct Exchanges<Output> {
     has_completion: bool,
     /// The deliveries of earlier connections that wait for the repetition of their messages.
     inherited_ids: Vec<NonZeroU16>,
+    /// Those that will not be repeated, and whose PUBRELs wait for the PUBRECs of earlier messages of their groups.
+    abandoned_ids: Vec<NonZeroU16>,
+    allocator: Allocator,
     held_outputs: VecDeque<(u64, Output)>,
 }
 
 impl<Output> Exchanges<Output> {
     pub fn new(is_durable: bool) -> Self {
-        let (state, inherited_ids, held_outputs) = Default::default();
+        let (state, inherited_ids, abandoned_ids, allocator, held_outputs) = Default::default();
         let (version, requested_version, saved_version, has_completion) = Default::default();
         Self {
             state,
@@ -100,6 +106,8 @@ impl<Output> Exchanges<Output> {
             saved_version,
             has_completion,
             inherited_ids,
+            abandoned_ids,
+            allocator,
             held_outputs,
         }
     }
@@ -132,7 +140,8 @@ impl<Output> Exchanges<Output> {
         self.state.publications.clear();
         self.state.deliveries.values_mut().for_each(|delivery| delivery.is_received = true);
         self.inherited_ids.clear();
-        (self.state.is_restore_unreported, self.state.released_id_count) = (true, Some(0));
+        self.state.is_restore_unreported = true;
+        self.distrust_identifiers();
         self.record_change();
     }
 
@@ -140,8 +149,22 @@ impl<Output> Exchanges<Output> {
         self.state.is_restore_unreported
     }
 
+    /// Keeps the loaded exchanges, because they are usually current, but makes them safe for a client that is ahead.
+    pub fn distrust_exchanges(&mut self, needs_notice: bool) {
+        self.state.has_doubtful_publications = !self.state.publications.is_empty();
+        self.state.is_possible_restore_unreported |= needs_notice;
+        self.distrust_identifiers();
+        self.record_change();
+    }
+
+    /// Returns the reason of the notice that must precede the deliveries.
+    pub fn find_restore_reason(&self) -> Option<&'static str> {
+        let reason = self.state.is_restore_unreported.then_some("restored");
+        reason.or(self.state.is_possible_restore_unreported.then_some("possibly_restored"))
+    }
+
     pub fn mark_restore_reported(&mut self) {
-        self.state.is_restore_unreported = false;
+        (self.state.is_restore_unreported, self.state.is_possible_restore_unreported) = (false, false);
         self.record_change();
     }
 
@@ -152,15 +175,6 @@ impl<Output> Exchanges<Output> {
     pub fn set_unconfirmed(&mut self, is_unconfirmed: bool) {
         self.state.is_unconfirmed = is_unconfirmed;
         self.record_change();
-    }
-
-    /// Returns the first of `count` identifiers at QoS 1. They follow those of the previous connections, so a late PUBACK
-    /// for one of their packets acknowledges no other message.
-    pub fn reserve_packet_ids(&mut self, count: u16) -> NonZeroU16 {
-        let last_id = Some(self.state.last_reserved_id).filter(|&id| id < RESTORE_PACKET_ID.get() - count).unwrap_or(0);
-        self.state.last_reserved_id = last_id + count;
-        self.record_change();
-        NonZeroU16::MIN.saturating_add(last_id)
     }
 
     /// Makes every later output wait until the present state is saved.
@@ -222,7 +236,10 @@ impl<Output> Exchanges<Output> {
     }
 
     /// Handles a PUBLISH. Returns its idempotency key, which is `new_key` unless it is a repetition.
-    pub fn open_publication(&mut self, id: NonZeroU16, new_key: u64) -> u64 {
+    pub fn open_publication(&mut self, id: NonZeroU16, new_key: u64, has_dup_flag: bool) -> u64 {
+        if self.state.has_doubtful_publications && !has_dup_flag {
+            self.close_publication(id);
+        }
         let key = *self.state.publications.entry(id).or_insert(new_key);
         if key == new_key {
             self.record_change();
@@ -233,17 +250,28 @@ impl<Output> Exchanges<Output> {
     /// Handles a PUBREL or a refusal, after which the client may use `id` for another message.
     pub fn close_publication(&mut self, id: NonZeroU16) {
         if self.state.publications.remove(&id).is_some() {
+            self.state.has_doubtful_publications &= !self.state.publications.is_empty();
             self.record_change();
         }
     }
 
-    pub fn count_deliveries(&self) -> usize {
-        self.state.deliveries.len()
+    /// Returns the groups whose messages the inherited deliveries wait for.
+    pub fn list_open_groups(&self) -> Vec<OpenGroup> {
+        let mut groups = BTreeMap::new();
+        for &OpenDelivery { group: hash, sequence, .. } in self.iter_inherited() {
+            let group = groups.entry(hash).or_insert(OpenGroup { hash, last_sequence: 0, delivery_count: 0 });
+            (group.last_sequence, group.delivery_count) = (group.last_sequence.max(sequence), group.delivery_count + 1);
+        }
+        groups.into_values().collect()
     }
 
-    /// Returns whether the client's answers will end an open delivery.
-    pub fn awaits_client(&self) -> bool {
-        self.state.deliveries.len() > self.inherited_ids.len()
+    fn iter_inherited(&self) -> impl Iterator<Item = &OpenDelivery> {
+        self.inherited_ids.iter().filter_map(|id| self.state.deliveries.get(id))
+    }
+
+    /// Returns whether a delivery of `group` waits for the repetition of its message.
+    pub fn is_group_open(&self, group: GroupHash) -> bool {
+        self.iter_inherited().any(|delivery| delivery.group == group)
     }
 
     pub fn count_groups(&self) -> usize {
@@ -270,40 +298,6 @@ impl<Output> Exchanges<Output> {
         self.find_inherited_id(group, sequence).inspect(|id| self.inherited_ids.retain(|other| other != id))
     }
 
-    fn find_free_id(&self) -> Option<NonZeroU16> {
-        let (deliveries, count) = (&self.state.deliveries, self.state.released_id_count.unwrap_or(u16::MAX));
-        let last_id = (FIRST_PACKET_ID.get() - 1).saturating_add(count);
-        let next_id = deliveries.last_key_value().map_or(Some(FIRST_PACKET_ID), |(id, _)| id.checked_add(1));
-        let mut ids = (FIRST_PACKET_ID.get()..=last_id).filter_map(NonZeroU16::new);
-        next_id.filter(|id| id.get() <= last_id).or_else(|| ids.find(|id| !deliveries.contains_key(id)))
-    }
-
-    /// Returns whether [`Self::open_delivery`] is possible.
-    pub fn has_free_id(&self) -> bool {
-        self.state.released_id_count.is_none() || self.find_free_id().is_some()
-    }
-
-    /// Returns further identifiers that need a PUBREL, unless earlier ones still do. Each is free after its PUBCOMP.
-    pub fn release_unknown_ids(&mut self) -> Vec<NonZeroU16> {
-        let is_releasing = self.state.deliveries.values().any(|delivery| *delivery == UNKNOWN_DELIVERY);
-        let Some(count) = self.state.released_id_count.filter(|_| !is_releasing) else { return Vec::new() };
-        let ids = (0..RELEASE_COUNT).map(|index| FIRST_PACKET_ID.saturating_add(count.saturating_add(index)));
-        // An identifier that is open has had its PUBREL at the start of the connection.
-        let ids = Vec::from_iter(ids.filter(|id| !self.state.deliveries.contains_key(id)));
-        self.state.deliveries.extend(ids.iter().map(|&id| (id, UNKNOWN_DELIVERY)));
-        self.state.released_id_count = Some(count.saturating_add(RELEASE_COUNT));
-        self.record_change();
-        ids
-    }
-
-    /// Returns the identifier for a new PUBLISH.
-    pub fn open_delivery(&mut self, group: GroupHash, sequence: Sequence) -> NonZeroU16 {
-        let id = self.find_free_id().expect("the caller has checked `has_free_id`");
-        self.state.deliveries.insert(id, OpenDelivery { group, sequence, is_received: false });
-        self.record_change();
-        id
-    }
-
     /// Handles a PUBREC. Returns false if `id` is not open.
     pub fn receive_delivery(&mut self, id: NonZeroU16) -> bool {
         let Some(delivery) = self.state.deliveries.get_mut(&id) else { return false };
@@ -312,26 +306,65 @@ impl<Output> Exchanges<Output> {
             *last_sequence = delivery.sequence.max(*last_sequence);
             self.record_change();
         }
+        self.confirm_releases(id);
         true
     }
 
-    /// Handles a PUBCOMP, and frees `id`.
-    pub fn complete_delivery(&mut self, id: NonZeroU16) {
-        self.has_completion |= self.state.deliveries.remove(&id).is_some();
+    /// Handles a PUBCOMP. Returns whether that frees `id`. One before the PUBREC belongs to an earlier use of `id`.
+    pub fn complete_delivery(&mut self, id: NonZeroU16) -> bool {
+        self.confirm_release(id);
+        let is_complete = self.state.deliveries.get(&id).is_some_and(|delivery| delivery.is_received);
+        if is_complete {
+            self.state.deliveries.remove(&id);
+            self.has_completion = true;
+        }
+        is_complete
     }
 
-    /// Gives up the inherited deliveries of `group` up to `sequence`, which will not be repeated, and returns them. Each
-    /// needs a PUBREL, because a client that still has its identifier would drop the next message with that.
+    /// Gives up the inherited deliveries of `group` up to `sequence`, which will not be repeated. Each needs a PUBREL,
+    /// because a client that still has its identifier would drop the next message with that. Returns those that are due.
     pub fn pass_deliveries(&mut self, group: GroupHash, sequence: Sequence) -> Vec<NonZeroU16> {
         self.abandon_deliveries(|delivery| delivery.group == group && delivery.sequence <= sequence)
     }
 
+    /// The same, for those after `sequence`.
+    pub fn pass_later_deliveries(&mut self, group: GroupHash, sequence: Sequence) -> Vec<NonZeroU16> {
+        self.abandon_deliveries(|delivery| delivery.group == group && delivery.sequence > sequence)
+    }
+
     fn abandon_deliveries(&mut self, is_abandoned: impl Fn(&OpenDelivery) -> bool) -> Vec<NonZeroU16> {
         let is_selected = |id: &mut NonZeroU16| self.state.deliveries.get(id).is_some_and(&is_abandoned);
-        let mut ids = Vec::from_iter(self.inherited_ids.extract_if(.., is_selected));
-        ids.sort_by_key(|id| self.state.deliveries[id].sequence);
+        self.abandoned_ids.extend(self.inherited_ids.extract_if(.., is_selected));
+        self.release_abandoned_ids()
+    }
+
+    /// Returns the abandoned deliveries whose PUBRELs pass no earlier message. It must follow each PUBREC.
+    pub fn release_abandoned_ids(&mut self) -> Vec<NonZeroU16> {
+        if self.abandoned_ids.is_empty() {
+            return Vec::new();
+        }
+        let mut first_sequences = BTreeMap::new();
+        for (_, delivery) in self.iter_unreceived() {
+            let first = first_sequences.entry(delivery.group).or_insert(delivery.sequence);
+            *first = delivery.sequence.min(*first);
+        }
+        let deliveries = &self.state.deliveries;
+        self.abandoned_ids.retain(|id| deliveries.get(id).is_some_and(|delivery| !delivery.is_received));
+        let mut ids = Vec::from_iter(self.abandoned_ids.extract_if(.., |id| {
+            first_sequences.get(&deliveries[id].group).is_none_or(|&first| deliveries[id].sequence <= first)
+        }));
+        ids.sort_by_key(|id| deliveries[id].sequence);
         ids.iter().for_each(|&id| _ = self.receive_delivery(id));
         ids
+    }
+
+    fn iter_unreceived(&self) -> impl Iterator<Item = (&NonZeroU16, &OpenDelivery)> {
+        self.state.deliveries.iter().filter(|(id, delivery)| !delivery.is_received && !self.abandoned_ids.contains(id))
+    }
+
+    /// Returns whether the client still holds an abandoned identifier, and owes a PUBREC that may release it.
+    fn awaits_release(&self) -> bool {
+        !self.abandoned_ids.is_empty() && self.iter_unreceived().any(|(id, _)| !self.inherited_ids.contains(id))
     }
 }
 
@@ -339,13 +372,15 @@ impl<Output> Exchanges<Output> {
 mod tests {
     use super::*;
 
+    const FIRST_PACKET_ID: NonZeroU16 = NonZeroU16::new(1 << 15).unwrap();
+
     #[test]
     fn largest_state_is_within_the_limit() {
         let mut exchanges = Exchanges::<()>::new(true);
         let ids = (0..MAX_PUBLICATION_COUNT as u16).map(|index| FIRST_PACKET_ID.saturating_add(index));
-        ids.for_each(|id| _ = exchanges.open_publication(id, u64::MAX));
+        ids.for_each(|id| _ = exchanges.open_publication(id, u64::MAX, false));
         for index in 0..MAX_DELIVERY_COUNT {
-            let id = exchanges.open_delivery(u64::MAX - (index % (MAX_GROUP_COUNT + 1)) as u64, u64::MAX);
+            let id = exchanges.open_delivery(u64::MAX - (index % (MAX_GROUP_COUNT + 1)) as u64, u64::MAX, 0);
             exchanges.receive_delivery(id);
         }
         assert!(exchanges.poll_save(false).unwrap().1.len() <= listcast_edge::MAX_STATE_BYTES);
@@ -355,10 +390,32 @@ mod tests {
     fn releases_follow_the_sequences() {
         let mut exchanges = Exchanges::<()>::new(true);
         exchanges.state.deliveries.insert(NonZeroU16::MAX, OpenDelivery { group: 5, sequence: 1, is_received: true });
-        let wrapped_id = exchanges.open_delivery(5, 2);
+        let wrapped_id = exchanges.open_delivery(5, 2, 0);
         exchanges.receive_delivery(wrapped_id);
         let (_, stored) = exchanges.poll_save(false).unwrap();
         assert_eq!(exchanges.load_state(&stored, |_| true).unwrap(), [NonZeroU16::MAX, FIRST_PACKET_ID]);
+    }
+
+    #[test]
+    fn release_of_an_abandoned_delivery_follows_that_of_an_earlier_one() {
+        let mut exchanges = Exchanges::<()>::new(true);
+        let [repeated_id, abandoned_id] = [1, 2].map(|sequence| exchanges.open_delivery(5, sequence, 0));
+        let (_, stored) = exchanges.poll_save(false).unwrap();
+        exchanges.load_state(&stored, |_| true).unwrap();
+        assert_eq!(exchanges.resume_delivery(5, 1), Some(repeated_id));
+        assert_eq!((exchanges.pass_deliveries(5, 2), exchanges.has_free_id()), (vec![], false));
+        exchanges.receive_delivery(repeated_id);
+        assert_eq!((exchanges.release_abandoned_ids(), exchanges.has_free_id()), (vec![abandoned_id], true));
+    }
+
+    #[test]
+    fn publication_without_dup_flag_is_new_only_after_a_possible_restore() {
+        let mut exchanges = Exchanges::<()>::new(true);
+        let keys = [1, 2].map(|key| exchanges.open_publication(NonZeroU16::MIN, key, false));
+        exchanges.distrust_exchanges(false);
+        let later_keys = [(3, true), (4, false), (5, false)];
+        let later_keys = later_keys.map(|(key, is_dup)| exchanges.open_publication(NonZeroU16::MIN, key, is_dup));
+        assert_eq!((keys, later_keys), ([1, 1], [1, 4, 4]));
     }
 
     #[test]
@@ -366,7 +423,7 @@ mod tests {
         let stored = hex::decode("83a10107a219800083050af519800183050bf4a1050a").unwrap();
         let mut exchanges = Exchanges::<()>::new(true);
         assert_eq!(exchanges.load_state(&stored, |_| true).unwrap(), [FIRST_PACKET_ID]);
-        assert_eq!((exchanges.open_publication(NonZeroU16::MIN, 8), exchanges.is_received(5, 10)), (7, true));
+        assert_eq!((exchanges.open_publication(NonZeroU16::MIN, 8, false), exchanges.is_received(5, 10)), (7, true));
         assert_eq!(exchanges.resume_delivery(5, 11), FIRST_PACKET_ID.checked_add(1));
     }
 }

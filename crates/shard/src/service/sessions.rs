@@ -126,12 +126,14 @@ impl Server<'_> {
 
     /// Must precede each new epoch of a session, because only the old one shows that the record has been rolled back.
     pub(super) fn mark_restored_session(&mut self, key: DeviceKey) {
-        let index_floor = self.log.get_assignment().get_index_floor(self.context.directory);
-        if (self.state.devices.get_epoch(key) + 1..=self.log.get_last_index()).contains(&index_floor)
-            && self.state.devices.find_session(key).is_some()
-            && self.context.directory.is_version_6_active()
-        {
+        if self.state.devices.find_session(key).is_none() || !self.context.directory.is_version_6_active() {
+            return;
+        }
+        let later_indexes = self.state.devices.get_epoch(key) + 1..=self.log.get_last_index();
+        if later_indexes.contains(&self.log.get_assignment().get_index_floor(self.context.directory)) {
             self.append_device_entry(DeviceEntry::MarkRestored(key));
+        } else if later_indexes.contains(&self.state.header.skip_index) {
+            self.append_device_entry(DeviceEntry::MarkPossiblyRestored(key));
         }
     }
 

@@ -65,6 +65,8 @@ pub(crate) enum DeviceEntry {
     EndFilter(GroupName, PeerId),
     /// Sets [`Session::account`]. Needs protocol version 6.
     SetAccount(DeviceKey, u64),
+    /// Sets [`SessionState::may_be_restored`]. Needs protocol version 6.
+    MarkPossiblyRestored(DeviceKey),
 }
 
 /// What the end of a session's last connection has made due.
@@ -173,7 +175,7 @@ impl Session {
         }
         if lapse.is_expired {
             self.state.groups.clear_filters();
-            (self.state.front_end_state, self.state.is_restored) = (Bytes::new(), false);
+            self.state.set_front_end_state(Bytes::new());
         }
         self.owner = Some(owner);
         if let Some(SessionTerms { expiry_millis, will, .. }) = terms {

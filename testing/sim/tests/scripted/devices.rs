@@ -917,7 +917,8 @@ fn ended_filter_gets_a_gap_after_its_group_has_dropped_the_membership() -> TestR
             subscribe(&mut simulation, second, Subscribe::new(get_group(), "#"))?.unwrap();
         }
         simulation.advance_time(SECOND)?;
-        simulation.send_device_command(second, DeviceCommand::StartDeliveries);
+        let start = DeviceCommand::StartDeliveries { open_groups: Vec::new(), max_held_count: u32::MAX };
+        simulation.send_device_command(second, start);
         send_from_peer(&mut simulation, 1)?;
         expect_deliveries(&mut simulation, second, SECOND * 2, expected)?;
         simulation.check_convergence()?;

@@ -36,9 +36,12 @@ impl ShardState {
             }
             DeviceEntry::ClearDueWill(key) => devices.update_session(key, Session::clear_earlier_wills),
             DeviceEntry::SetAccount(key, account) => devices.set_account(key, account),
-            DeviceEntry::SetState(key, state) => devices.update_session(key, |session| {
-                (session.state.front_end_state, session.state.is_restored) = (state, false)
-            }),
+            DeviceEntry::SetState(key, state) => {
+                devices.update_session(key, |session| session.state.set_front_end_state(state))
+            }
+            DeviceEntry::MarkPossiblyRestored(key) => {
+                devices.update_session(key, |session| session.state.may_be_restored = true)
+            }
             DeviceEntry::MarkRestored(key) => devices.update_session(key, |session| session.state.is_restored = true),
             DeviceEntry::Forget(key) => devices.remove_record(key),
             DeviceEntry::CreateGroup { name, first_sequence }

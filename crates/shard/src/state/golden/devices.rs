@@ -88,6 +88,7 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
         26 => DeviceEntry::Rejoin(group, device),
         27 => DeviceEntry::EndFilter(group, device),
         28 => DeviceEntry::SetAccount(key, variety.into()),
+        29 => DeviceEntry::MarkPossiblyRestored(key),
         _ => return None,
     })))
 }

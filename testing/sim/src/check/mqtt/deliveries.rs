@@ -107,6 +107,10 @@ impl<'a> Session<'a> {
 
     fn check_notice(&mut self, stamp: Stamp, payload: &[u8]) -> Result<(), Violation> {
         let (log, notice) = (self.log, serde_json::from_slice::<Value>(payload).unwrap_or_default());
+        if notice["reason"] == "possibly_restored" {
+            let may_skip = log.history.marker_loss_time.is_some_and(|time| time <= stamp.time);
+            return require(may_skip, Promise::GapOnlyIfExpired, || format!("no lost marker explains {notice}"));
+        }
         let Some(group) = GROUPS.into_iter().find(|group| notice["group"] == *group) else {
             return Promise::GapOnlyIfExpired.fail(format!("the notice {notice} names no group of the clients"));
         };
@@ -263,8 +267,6 @@ impl<'a> Session<'a> {
             format!("the started delivery of {sequence} in {group} is not repeated")
         })?;
         let passed = self.inbox.held_ids.values().find(|held| held.0 == group && held.1 < sequence && !held.2);
-        // Known issue 1566: a delivery that is not repeated gets its PUBREL at once.
-        let passed = passed.filter(|_| !is_unanswered || !self.log.may_lose_messages(self.client));
         require(passed.is_none(), Promise::SendOrder, || {
             format!("the PUBREL of {sequence} precedes that of {passed:?}")
         })
