@@ -42,4 +42,4 @@ The command gave up an awaited peer after 6 s without a change, or 15 s from 256
 
 The pings go to at most the awaited peers of 64 shards, twice a second, whatever the size of the cluster. The timers remain as the timeout of that question.
 A node with a new address gets no ping, and is protected from its first request on. A replaced replica that the controllers no longer know is not awaited, and still has only the 12 s of [bug 259](bugs/bug-259-recovery-ignores-newer-replaced-replica.md).
-It was tested in the simulator with seven peers, and not at that size.
+On ten real nodes, a running replica that knew no controller was given up with 10 of 20 messages, and is now found (`test_forced_recovery_asks_a_running_replica_that_reaches_no_controller`). No forced recovery has run with 150,000 peers.

@@ -1,6 +1,7 @@
 """A restore and a forced recovery bring the cluster back."""
 
 import itertools
+import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -208,3 +209,23 @@ def test_forced_recovery_forces_no_shard_that_served_at_its_start(start_cluster)
     payloads = list(node.read_retained_messages([group]).values())
     assert status != 200 or b"cut off" in payloads, f"{answer} is lost, and the command exited with {exit_code}"
     assert node.save_message(group) <= first_sequence + 2, f"{group} was forced, with the exit code {exit_code}"
+
+
+def test_forced_recovery_asks_a_running_replica_that_reaches_no_controller(start_cluster):
+    """Its seed is gone, and it remembers no address. That stands for the long backoff in a large cluster."""
+    cluster = start_cluster(9, 1, init_arguments=["--shards=1", "--replicas=2", "--write-quorum=2"])
+    (member,) = cluster.member_nodes
+    member.create_group("room", [member])
+    saved = member.save_messages(["room"], 10, label="first")
+    older_node = replace_backup(cluster)
+    saved |= member.save_messages(["room"], 10, label="second")
+    lost_node, running_node = replicas = list_replicas(cluster)
+    cluster.kill_nodes(replicas)
+    older_node.start()
+    wait_until_recoverable(cluster)
+    for name in ("peers.txt", "directory.log", "directory.position"):
+        (running_node.data_directory / name).unlink(missing_ok=True)
+    shutil.rmtree(running_node.data_directory / "controller", ignore_errors=True)
+    running_node.start_process([lost_node.address])
+    member.run_command("cluster", "recover", "--accept-data-loss")
+    assert get_messages(member.receive_through(saved, 15)) == saved
