@@ -11,3 +11,5 @@
 **Test.** tests/refusals/test_refused_commands.py, and `change_of_several_settings_applies_all_or_none` in crates/controller.
 
 **Cost.** One new operator command in protocol version 6.
+
+**A later audit** of the commands found the same in `cluster recover`. It exited with 3 after it had recovered the controllers, if a shard then needed `--accept-data-loss`. It now exits with 4 (tests/commands/test_partial_recovery.py). `namespace update` without a setting succeeded without an effect, and is now a usage error.

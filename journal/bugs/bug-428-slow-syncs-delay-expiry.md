@@ -12,5 +12,6 @@ which is worse. These options were considered, and none was built:
 - A higher limit than one second, or a comparison with the slowest recent commit. Both count repeated outages of that length, which is bug 411 again.
 - Ticks every 250 ms after a slow commit, which would bound the length of an outage. If each sync is slow with a fixed probability, they keep the disk in a slow sync nearly all the time, and delay the calls too.
 - Taking back only a multiple of the slow commit's duration instead of the whole step. That counts an outage which has lasted for the whole step.
+- Treating a slow commit that directly follows another's completion as proof of a slow disk, and forgiving one late commit for each. By calculation, the test's clock would run at 71% instead of 51%, so its message would expire after about 35 s. But an outage that starts in that moment would count, which makes an expiry early.
 
 **Test.** tests/retention/test_expiry.py, which is expected to fail.

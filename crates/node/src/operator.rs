@@ -148,7 +148,7 @@ impl Node {
         let (mut last_summary, mut change_time, mut progress_time) = (None, Instant::now(), Instant::now());
         let (mut max_host_count, mut progress_timeout) = (0, PROGRESS_TIMEOUT);
         let (mut first_outages, mut start_directory, mut has_seen_outage) = (BTreeMap::new(), None, false);
-        let mut discovery_deadline = Instant::now() + REPLICA_DISCOVERY_TIME;
+        let (mut discovery_deadline, mut initial_outage_size) = (Instant::now() + REPLICA_DISCOVERY_TIME, (false, 0));
         loop {
             let status = self.get_cluster_status().await;
             let summary = status.as_ref().ok().map(|status| summarize_status(status, &mut max_host_count));
@@ -180,15 +180,26 @@ impl Node {
                     }
                     return Ok(status);
                 }
+                let outage_size = (status.outage.is_some(), status.unavailable_shards.len());
+                if !has_sent_command {
+                    initial_outage_size = outage_size;
+                }
+                let create_error = |message: String| match outage_size < initial_outage_size {
+                    true => OperationError::unknown(
+                        ErrorCode::InvalidRequest,
+                        format!("the recovery is partial: {message}"),
+                    ),
+                    false => refuse_invalid(message),
+                };
                 if is_stable && status.needs_successor_secret() {
                     let waits = status.describe_waits().join("; ");
-                    return Err(refuse_invalid(format!(
+                    return Err(create_error(format!(
                         "{waits}; to go on at the risk of data loss, {}",
                         ClusterStatus::SUCCESSOR_PROCEDURE
                     )));
                 }
                 if is_stable && let Some(outage) = status.outage.as_ref().filter(|next| next.history_count.is_some()) {
-                    return Err(refuse_invalid(format!(
+                    return Err(create_error(format!(
                         "{}. A successor continues one history and overwrites the others, such as a rehearsal's: stop \
                          the nodes of those, and start them only after the recovery",
                         outage.reason
@@ -197,7 +208,7 @@ impl Node {
                 if is_stable && status.may_recovery_lose_data() && !accepts_data_loss {
                     let (waits, risk) =
                         (status.describe_waits().join("; "), ClusterStatus::describe_recovery_risk(true));
-                    return Err(refuse_invalid(format!("{waits}; going on needs --accept-data-loss: {risk}")));
+                    return Err(create_error(format!("{waits}; going on needs --accept-data-loss: {risk}")));
                 }
                 // No node is admitted during an outage.
                 if status.outage.is_some() {
