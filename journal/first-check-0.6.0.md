@@ -39,6 +39,8 @@ A tester who had not changed them read the changes of existing tests.
 - `test_backlog_arrives_after_route_has_become_longer` failed once, at a load average above 100.
 - In the simulator's seed 506, a cut-off peer's `GetReceipts` ended 24 ms after its deadline. That was [1732](bugs/bug-1732-query-ends-late-behind-ack.md).
 
+Groups with `history_ms=3000` that still retained an acknowledged message were no bug. Sixty such groups, with and without restarts, freed it 3.4 to 4.5 s after the ack.
+
 ## Leads that nobody has run
 
 - **Segments.** After a restore, an assignment lacks `sealed_since` until the first summary. A former holder with a lease may escape the check of removals.

@@ -2,7 +2,7 @@
 
 **Found by.** A tester, which was a model, as a lead from reading. The simulator then showed it. The fix of 1308 had caused it.
 
-**How it showed.** Holders of one segment went down in turn, until a repair unlisted the copy of the first. The other copies were then lost. When the first holder returned, the primary had it delete its copy before a repair could use it.
+**How it showed.** Holders of one segment were paused in turn, until a repair unlisted the copy of the first. The other copies were then lost. When that holder resumed, the primary had it delete its copy before a repair could use it. A restarted holder reports its copy first, and kept it in every run.
 
 **Cause.** A release is repeated until its holder confirms it, and the repetition did not count the remaining copies again.
 

@@ -6,7 +6,6 @@ use listcast_directory::control::OperatorCommand;
 use listcast_sim::check::Violation;
 use listcast_sim::history::PeerNumber;
 use listcast_sim::{DiskCondition, Fault, RunConfiguration, Simulation};
-use listcast_storage::FileFault;
 
 use crate::dropped_rows::assert_all_delivered;
 use crate::segments::*;
@@ -112,7 +111,8 @@ fn holder_is_drained_while_a_commit_takes_longer_than_the_check() -> TestResult 
     Ok(())
 }
 
-/// A segment lists five copies at most, so the fourth repair unlists that of a holder that is down.
+/// A segment lists five copies at most, so the fourth repair unlists that of a holder that is down. The holder is paused,
+/// because after a restart it would report its copy before the release is repeated.
 #[test]
 fn repeated_release_spares_a_copy_that_has_become_the_last_one() -> TestResult {
     let (mut simulation, _) = start_with_holders()?;
@@ -125,15 +125,14 @@ fn repeated_release_spares_a_copy_that_has_become_the_last_one() -> TestResult {
         let holder =
             holders.into_iter().find(|peer| !stopped_peers.contains(peer) && !replicas.contains(peer)).unwrap();
         stopped_peers.push(holder);
-        simulation.apply_fault(Fault::Kill(holder))?;
+        simulation.apply_fault(Fault::Pause(holder))?;
         simulation.advance_time(SECOND * 20)?;
     }
     let last_holder = find_unlisted(&simulation, &stopped_peers).unwrap();
-    for holder in list_first_holders(&simulation) {
-        simulation.damage_segment(holder, FileFault::LostWrite);
-    }
+    let other_holders = list_first_holders(&simulation).into_iter().filter(|peer| !stopped_peers.contains(peer));
+    apply_faults(&mut simulation, other_holders.map(Fault::Kill))?;
     simulation.advance_time(SECOND * 20)?;
-    simulation.apply_fault(Fault::Start(last_holder))?;
+    simulation.apply_fault(Fault::Resume(last_holder))?;
     simulation.advance_time(SECOND * 20)?;
     assert_all_delivered(&mut simulation, 1)
 }
