@@ -1,5 +1,6 @@
 //! The replicas of one peer: routes their inputs, and drives their timers, syncs and checkpoints.
 
+use crate::copy_totals::CopyTotals;
 use crate::environment::{Environment, HostState};
 use crate::evacuation::{Evacuation, EvacuationProgress};
 use crate::export::{ExportRefusal, ShardExportResponse};
@@ -27,6 +28,9 @@ pub struct ReplicaHost<M> {
     remote_reads: RemoteReads,
     /// The replicas that have had an input since the last flush.
     touched: Vec<ReplicaKey>,
+    totals: CopyTotals,
+    /// The replicas that may have changed since they were added to `totals`.
+    unmeasured: Vec<ReplicaKey>,
     /// The replicas that wait for the disk, and its progress when they last looked.
     waiting: Vec<ReplicaKey>,
     disk_progress: (u64, u64, bool),
@@ -43,6 +47,8 @@ impl<M: StateMachine> ReplicaHost<M> {
     pub fn open(storage: &mut dyn Storage) -> Result<Self, StorageError> {
         let (table, has_unerased_log) = load_replicas(storage)?;
         let mut host = Self {
+            totals: CopyTotals::default(),
+            unmeasured: table.replicas.keys().copied().collect(),
             table,
             has_unerased_log,
             state: HostState::default(),
@@ -59,13 +65,13 @@ impl<M: StateMachine> ReplicaHost<M> {
         if storage.get_log_bytes() > 0 {
             host.state.scheduler.request_checkpoint();
         }
+        host.state.max_tail_bytes = host.table.compute_max_tail_bytes();
         host.handle_layout_change();
         Ok(host)
     }
 
     /// Must follow every input that may add, split or remove a copy, or change its holders.
     fn handle_layout_change(&mut self) {
-        self.state.max_tail_bytes = self.table.compute_max_tail_bytes();
         self.filler.is_due = true;
     }
 
@@ -234,6 +240,7 @@ impl<M: StateMachine> ReplicaHost<M> {
         self.touched.sort_unstable();
         self.touched.dedup();
         self.waiting.retain(|key| self.touched.binary_search(key).is_err());
+        self.unmeasured.extend(&self.touched);
         for key in self.touched.drain(..) {
             let Some(replica) = self.table.replicas.get_mut(&key) else { continue };
             if replica.flush(environment) {
@@ -260,30 +267,50 @@ impl<M: StateMachine> ReplicaHost<M> {
         if std::mem::take(&mut self.has_unerased_log) {
             environment.host.scheduler.request_discard_erasure(context.now);
         }
-        let (mut unstaged_bytes, mut live_bytes, mut record_bytes) = (0, 0u64, 0);
-        for copy in table.iter_copies_mut() {
-            environment.host.scheduler.request_erasure(context.now, copy.state.take_erased_keys());
-            if copy.state.has_dead_unstaged_rows() {
-                environment.host.scheduler.request_checkpoint();
-            }
-            unstaged_bytes += copy.state.get_unstaged_bytes();
-            record_bytes += copy.state.estimate_record_bytes();
-            live_bytes = live_bytes.saturating_add(copy.state.estimate_stored_bytes());
-        }
+        self.measure_copies(context.now);
+        let (table, host, totals) = (&mut self.table, &mut self.state, self.totals);
         let seed = FxBuildHasher.hash_one((context.local_id, context.now.0));
-        let Environment { storage, host, .. } = environment;
-        (host.scheduler.is_refusing_data, host.scheduler.live_bytes) = (host.has_refused_share, live_bytes);
-        host.scheduler.record_bytes = record_bytes;
-        let is_started = host.scheduler.run(context.now, seed, *storage, unstaged_bytes, table.iter_copies_mut());
+        (host.scheduler.is_refusing_data, host.scheduler.live_bytes) =
+            (host.has_refused_share, totals.get_stored_bytes());
+        host.scheduler.record_bytes = totals.record_bytes;
+        // The scheduler visits the copies only if it stages or classifies their rows.
+        let copies = table.iter_copies_mut().inspect(|copy| self.unmeasured.push(get_replica_key(copy.shard)));
+        let is_started = host.scheduler.run(context.now, seed, storage, totals.unstaged_bytes, copies);
         host.statistics.checkpoint_count += u64::from(is_started);
         let progress =
-            (storage.get_durable_count(), host.scheduler.get_completed_count(*storage), storage.is_congested());
+            (storage.get_durable_count(), host.scheduler.get_completed_count(storage), storage.is_congested());
         if std::mem::replace(&mut self.disk_progress, progress) != progress {
             self.touched.append(&mut self.waiting);
         }
-        if host.disk_watch.poll_change(context.now, *storage, progress.1, table.replicas.len()) {
+        if host.disk_watch.poll_change(context.now, storage, progress.1, table.replicas.len()) {
             self.touched.extend(table.replicas.keys());
         }
+    }
+
+    /// Updates the totals, and passes the changed copies' requests to the scheduler.
+    fn measure_copies(&mut self, now: Time) {
+        let old_copy_count = self.totals.copy_count;
+        for key in self.unmeasured.drain(..).chain(self.touched.iter().copied()) {
+            let Some(replica) = self.table.replicas.get_mut(&key) else { continue };
+            if let Some(copy) = &mut replica.copy {
+                self.state.scheduler.request_erasure(now, copy.state.take_erased_keys());
+                if copy.state.has_dead_unstaged_rows() {
+                    self.state.scheduler.request_checkpoint();
+                }
+            }
+            let new = replica.copy.as_ref().map(CopyTotals::measure_copy).unwrap_or_default();
+            self.totals.replace_part(std::mem::replace(&mut replica.totals, new), new);
+        }
+        if self.totals.copy_count != old_copy_count {
+            self.state.max_tail_bytes = self.table.compute_max_tail_bytes();
+        }
+        debug_assert!(
+            self.table.replicas.values_mut().all(|replica| {
+                replica.copy.as_mut().is_none_or(|copy| copy.state.take_erased_keys().is_empty())
+                    && replica.totals == replica.copy.as_ref().map(CopyTotals::measure_copy).unwrap_or_default()
+            }),
+            "a copy has changed without a touch of its replica"
+        );
     }
 
     /// Handles a result that the caller has taken from [`Storage::poll_read`].

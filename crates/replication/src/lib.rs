@@ -13,6 +13,7 @@
 mod backup;
 mod continuity;
 mod copy;
+mod copy_totals;
 mod disk_watch;
 mod environment;
 mod evacuation;

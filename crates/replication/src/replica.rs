@@ -2,6 +2,7 @@
 
 use crate::backup::Backup;
 use crate::copy::ShardCopy;
+use crate::copy_totals::CopyTotals;
 use crate::environment::Environment;
 use crate::message::Body;
 use crate::primary::Primary;
@@ -31,6 +32,8 @@ pub(crate) struct Replica<M> {
     inquiry_deadline: Option<Time>,
     /// Whether no primary has made contact since the last inquiry.
     is_inquiry_unanswered: bool,
+    /// Its part of the host's totals.
+    pub totals: CopyTotals,
 }
 
 impl<M: StateMachine> Replica<M> {
@@ -43,6 +46,7 @@ impl<M: StateMachine> Replica<M> {
             appointee: None,
             inquiry_deadline: None,
             is_inquiry_unanswered: false,
+            totals: CopyTotals::default(),
         }
     }
 
@@ -113,7 +117,7 @@ impl<M: StateMachine> Replica<M> {
     pub fn split_off(&mut self, children: [ShardId; 2]) -> Self {
         self.shard = children[0];
         let copy = self.copy.as_mut().map(|copy| copy.split_off(children));
-        Self { shard: children[1], copy, role: Role::Idle, ..*self }
+        Self { shard: children[1], copy, role: Role::Idle, totals: CopyTotals::default(), ..*self }
     }
 
     fn schedule_inquiry(&mut self, now: Time) {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
 /// The keys from `start` up to, but excluding, `end`.
@@ -127,5 +128,39 @@ pub(crate) fn add_region(regions: &mut Vec<Region>, added: Region) {
     if added.overlaps(&added) && !regions.iter().any(|region| region.covers(&added)) {
         remove_region(regions, &added);
         regions.push(added);
+    }
+}
+
+/// Drops each of `regions` that another covers. For regions with disjoint keys, it takes the time of a sort.
+pub(crate) fn remove_covered_regions(regions: &mut Vec<Region>) {
+    fn get_sort_key(region: &Region) -> impl Ord {
+        (&region.keys.start, Reverse(&region.keys.end), region.indexes.start(), Reverse(region.indexes.end()))
+    }
+    // A region then follows all that cover it.
+    regions.sort_by(|first, second| get_sort_key(first).cmp(&get_sort_key(second)));
+    let mut open_regions: Vec<Region> = Vec::new();
+    regions.retain(|region| {
+        open_regions.retain(|open| region.keys.start < open.keys.end);
+        let is_kept = !open_regions.iter().any(|open| open.covers(region));
+        open_regions.extend(is_kept.then(|| region.clone()));
+        is_kept
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exactly_the_covered_regions_are_removed_from_those_of_many_shards() {
+        const SHARD_COUNT: u64 = 1 << 17;
+        let create_region =
+            |first: u64, last: u64, indexes| Region { keys: KeyRange::from_hashes(first..=last), indexes };
+        let shard_regions = (0..SHARD_COUNT).map(|shard| create_region(shard, shard, 1..=9));
+        let (wide, tall) = (create_region(0, 9, 1..=9), create_region(5, 5, 0..=3));
+        let mut regions = Vec::from_iter(shard_regions.clone().rev().chain(shard_regions.clone()));
+        regions.extend([tall.clone(), create_region(3, 7, 2..=9), wide.clone()]);
+        remove_covered_regions(&mut regions);
+        assert!(regions.into_iter().eq([wide, tall].into_iter().chain(shard_regions.skip(10))));
     }
 }

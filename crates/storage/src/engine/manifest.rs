@@ -54,11 +54,10 @@ impl TableSegment {
     }
 
     pub fn add_masks(&mut self, masks: &[Region]) {
-        for mask in masks.iter().filter(|mask| mask.overlaps(&self.segment.summary.region)) {
-            if !self.masks.iter().any(|earlier| earlier.covers(mask)) {
-                self.masks.retain(|earlier| !mask.covers(earlier));
-                self.masks.push(mask.clone());
-            }
+        let old_count = self.masks.len();
+        self.masks.extend(masks.iter().filter(|mask| mask.overlaps(&self.segment.summary.region)).cloned());
+        if self.masks.len() > old_count {
+            crate::region::remove_covered_regions(&mut self.masks);
         }
     }
 

@@ -242,7 +242,10 @@ impl<D: Directory> Engine<D> {
                 }
                 Command::Discard(table, region) => {
                     let layer = &mut self.staged[table as usize];
-                    layer.rows.retain(|SortKey { key, index, .. }, _| !region.contains(key, index.0));
+                    let [start, end] =
+                        [&region.keys.start, &region.keys.end].map(|key| SortKey::new(key.clone(), u64::MAX));
+                    let is_discarded = |key: &SortKey, _: &mut Bytes| region.indexes.contains(&key.index.0);
+                    layer.rows.extract_if(start.min(end.clone())..end, is_discarded).for_each(drop);
                     layer.masks.push(region);
                 }
                 Command::Erase(rows) => self.erasure.staged_rows = Some(rows),

@@ -59,7 +59,12 @@ impl<D: Directory> Engine<D> {
         }
         for next in &self.manifest.tables[Table::Rows as usize] {
             if prefix_hash.is_none_or(|hash| next.segment.may_contain_prefix(hash)) {
-                cursor.add_segment(&next.segment, [&masks[..], &next.masks].concat(), next.list_lost_blocks());
+                let own_masks = next.masks.iter().filter(|mask| mask.overlaps(region));
+                cursor.add_segment(
+                    &next.segment,
+                    masks.iter().chain(own_masks).cloned().collect(),
+                    next.list_lost_blocks(),
+                );
             }
         }
         cursor

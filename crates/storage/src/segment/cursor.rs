@@ -4,6 +4,7 @@ use super::{Block, Condition, Segment, SegmentId};
 use crate::directory::Directory;
 use crate::{Region, Row};
 use bytes::Bytes;
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -93,9 +94,9 @@ impl Cursor {
                     return Ok(Some(row));
                 }
             } else if let Some((segment, block)) = next_block.clone() {
-                if !skipped_blocks.contains(&block)
-                    && !masks.iter().any(|mask| mask.covers(&segment.get_block_region(block)))
-                {
+                let block_region = LazyCell::new(|| segment.get_block_region(block));
+                let masks = Vec::from_iter(masks.iter().filter(|mask| mask.overlaps(&block_region)));
+                if !skipped_blocks.contains(&block) && !masks.iter().any(|mask| mask.covers(&block_region)) {
                     let slices =
                         if self.is_lookup { segment.read_slices(directory, block, &self.region.keys)? } else { None };
                     let is_whole = slices.is_none();
@@ -114,6 +115,7 @@ impl Cursor {
                     *rows = block_rows.unwrap_or_default().into();
                     rows.retain(|Row { key, index, .. }| !masks.iter().any(|mask| mask.contains(key, *index)));
                 }
+                drop(block_region);
                 *next_block = segment.find_block(&self.region, block + 1).map(|block| (segment, block));
             }
         }
