@@ -48,10 +48,14 @@ pub struct GroupStatus {
     pub deletions: crate::deletions::Deletions,
 }
 
-/// Returns the end and the reason of the first gap in the expired sequences `first..=last`. The sequences that an accepted
-/// loss has skipped expire too, and the shard then knows only their end, which is [`GroupStatus::lost_through`].
-pub fn classify_expired_gap(first: Sequence, last: Sequence, lost_through: Sequence) -> (Sequence, GapReason) {
-    if (first..=last).contains(&lost_through) { (lost_through, GapReason::Lost) } else { (last, GapReason::Expired) }
+/// Returns the end and the reason of the first gap in `first..=last`, which the shard has dropped for `reason`. The
+/// sequences that an accepted loss has skipped are dropped too, and the shard then knows only [`GroupStatus::lost_through`].
+pub fn classify_gap(
+    first: Sequence,
+    (last, reason): (Sequence, GapReason),
+    lost_through: Sequence,
+) -> (Sequence, GapReason) {
+    if (first..=last).contains(&lost_through) { (lost_through, GapReason::Lost) } else { (last, reason) }
 }
 
 /// A member's positions in one group.

@@ -4,7 +4,7 @@ use super::{PendingChange, Removal, Stream, StreamCall};
 use crate::cache::Content;
 use crate::connection::Link;
 use crate::{Delivery, DeliveryId, DeviceEvent, DeviceMessage, matches_subject};
-use listcast_group::delivery::{GroupStatus, classify_expired_gap};
+use listcast_group::delivery::{GroupStatus, classify_gap};
 use listcast_group::device::DeviceAction;
 use listcast_group::protocol::Interval;
 use listcast_group::{GapReason, Response, Sequence};
@@ -13,13 +13,12 @@ use std::sync::Arc;
 /// Returns the end and the reason of the gap that `status` shows after `after`, if it shows one.
 fn find_gap(status: &GroupStatus, after: Sequence) -> Option<(Sequence, GapReason)> {
     let expired_through = Some(status.expired_through).filter(|&through| after < through)?;
-    Some(match status.purged_ranges.iter().find(|&&(_, last)| after < last) {
-        Some(&(first, _)) if after + 1 < first => {
-            classify_expired_gap(after + 1, expired_through.min(first - 1), status.lost_through)
-        }
+    let gap = match status.purged_ranges.iter().find(|&&(_, last)| after < last) {
+        Some(&(first, _)) if after + 1 < first => (expired_through.min(first - 1), GapReason::Expired),
         Some(&(_, last)) => (expired_through.min(last), GapReason::Purged),
-        None => classify_expired_gap(after + 1, expired_through, status.lost_through),
-    })
+        None => (expired_through, GapReason::Expired),
+    };
+    Some(classify_gap(after + 1, gap, status.lost_through))
 }
 
 impl Stream {

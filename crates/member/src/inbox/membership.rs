@@ -1,7 +1,7 @@
 //! What this process knows of one group. The next event is a pure function of the intervals and the positions.
 
 use super::events::BlockedQueue;
-use listcast_group::delivery::{GroupStatus, ReportMode, SizeClass, classify_expired_gap};
+use listcast_group::delivery::{GroupStatus, ReportMode, SizeClass, classify_gap};
 use listcast_group::protocol::{Interval, Intervals};
 use listcast_group::{EventId, EventRef, GapReason, GroupName, Position, Sequence, SubscriberId, get_head_position};
 use listcast_wire::Time;
@@ -52,7 +52,7 @@ pub(super) struct RareFields {
     pub undone_sequence: Sequence,
     /// The start of a membership whose join a restore may have undone, until the next answer shows that.
     pub unchecked_start: Option<Position>,
-    /// Whether a restore has brought back a membership whose end the application has acknowledged, until the notice of that.
+    /// Whether a restore has brought back a membership that this process has seen end, until the notice of that.
     pub is_leave_undone: bool,
     /// The highest read position that waits for a current status, and the shared subscriber that gave it.
     pub read_position: Option<(Sequence, SubscriberId)>,
@@ -254,6 +254,10 @@ impl Membership {
         }
         let follows_skip = self.status_index < status.index_floor;
         if follows_skip {
+            let mut leaves = self.intervals.iter().filter_map(Interval::get_leave_position);
+            if leaves.any(|leave| super::skips::has_interval_across(&status.intervals, leave)) {
+                self.update_rare_fields(|fields| fields.is_leave_undone = true);
+            }
             self.rewind_skip_step();
         }
         (self.status_index, self.intervals) = (status.log_index, std::mem::take(&mut status.intervals));
@@ -467,13 +471,14 @@ impl Membership {
             (last.min(lost_range.filter(|&(first_lost, _)| first_lost <= first_sequence)?.1), GapReason::Lost)
         } else {
             let last = last.min(expired_through);
-            match purged_ranges.find(|&&(_, last_purged)| first_sequence <= last_purged) {
+            let gap = match purged_ranges.find(|&&(_, last_purged)| first_sequence <= last_purged) {
                 Some(&(first_purged, _)) if first_sequence < first_purged => {
-                    classify_expired_gap(first_sequence, last.min(first_purged - 1), lost_through)
+                    (last.min(first_purged - 1), GapReason::Expired)
                 }
                 Some(&(_, last_purged)) => (last.min(last_purged), GapReason::Purged),
-                None => classify_expired_gap(first_sequence, last, lost_through),
-            }
+                None => (last, GapReason::Expired),
+            };
+            classify_gap(first_sequence, gap, lost_through)
         };
         let gap = EventRef::Gap { group: self.name.as_str(), first_sequence, last_sequence, reason };
         (first_sequence <= last_sequence).then_some((gap, Position::from_sequence(last_sequence)))

@@ -17,6 +17,14 @@ use listcast_wire::DirectoryVersion;
 /// The ID of the controllers' generation and the version of the last accepted loss. A restore changes one of them.
 pub(super) type RecoveryId = (Option<u64>, DirectoryVersion);
 
+/// Returns whether one of `intervals` starts before `leave` and goes on after it, so that their history lacks that leave.
+pub(super) fn has_interval_across(intervals: &[Interval], leave: Position) -> bool {
+    intervals.iter().any(|interval| {
+        interval.get_join_position().event_id < leave.event_id
+            && interval.get_leave_position().is_none_or(|other| other.event_id > leave.event_id)
+    })
+}
+
 impl Membership {
     /// Returns the skipped range that includes `sequence`.
     #[inline]
@@ -121,11 +129,7 @@ impl Inbox {
     pub(super) fn check_leave(&mut self, key: Key, index_floor: u64) {
         let Some(leave) = self.table.find_leave(key) else { return };
         let membership = &mut self.table.entries[key];
-        let is_across = |interval: &Interval| {
-            interval.get_join_position().event_id < leave.event_id
-                && interval.get_leave_position().is_none_or(|other| other.event_id > leave.event_id)
-        };
-        if leave.event_id <= index_floor && membership.get_intervals().iter().any(is_across) {
+        if leave.event_id <= index_floor && has_interval_across(membership.get_intervals(), leave) {
             membership.resolve_sequence(leave.sequence);
             membership.update_rare_fields(|fields| fields.is_leave_undone = true);
         }

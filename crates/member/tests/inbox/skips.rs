@@ -209,6 +209,30 @@ fn undone_leave_gives_a_notice_and_a_lost_gap_and_a_kept_one_gives_neither() {
 }
 
 #[test]
+fn undone_leave_whose_ack_is_not_confirmed_gives_a_notice() {
+    let ended = create_closed_interval((1, JOIN_INDEX), (5, 20));
+    for (interval, is_notice_expected) in [(Interval::open(1, JOIN_INDEX), true), (ended, false)] {
+        let mut harness = create_reader(5);
+        harness.set_status(0, 5, &[ended]);
+        harness.push_statuses();
+        assert_eq!(harness.read_events(), ["left 20"]);
+        restore_shard(&mut harness, 5, &[interval]);
+        harness.push_statuses();
+        assert_eq!(harness.member.is_absence_notice_due(), is_notice_expected);
+    }
+}
+
+#[test]
+fn purged_sequences_of_an_accepted_loss_are_a_lost_gap() {
+    let mut harness = Harness::new();
+    let status = harness.set_status(0, FLOOR + 2, &[Interval::open(1, JOIN_INDEX)]);
+    (status.log_index, status.index_floor, status.acknowledged.event_id) = (FLOOR + 10, FLOOR, JOIN_INDEX);
+    (status.expired_through, status.lost_through, status.purged_ranges) = (FLOOR + 2, FLOOR, vec![(1, FLOOR + 2)]);
+    harness.push_statuses();
+    assert_eq!(harness.read_events(), ["Lost 1..=1000000", "Purged 1000001..=1000002"]);
+}
+
+#[test]
 fn expired_sequences_of_an_accepted_loss_are_a_lost_gap() {
     let mut harness = Harness::new();
     let status = harness.set_status(0, FLOOR + 3, &[Interval::open(1, JOIN_INDEX)]);
