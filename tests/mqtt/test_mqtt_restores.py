@@ -145,7 +145,6 @@ def test_gap_subscription_outlives_its_membership(edge):
     assert json.loads(client.receive_payloads(1)[0])["group"] == "room"
 
 
-@pytest.mark.known_issue(1533, is_intermittent=True)
 def test_restore_leaves_no_membership_without_a_session(start_cluster, tmp_path):
     cluster = start_cluster(init_arguments=["--replicas", "1", "--shards=16"])
     edge = add_edge(cluster, "--mqtt-anonymous")

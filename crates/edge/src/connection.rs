@@ -124,6 +124,8 @@ struct PendingClaim {
     /// As in [`YieldTerms`].
     first_epoch: Option<Epoch>,
     may_end_filters: bool,
+    /// [`crate::ConnectOptions::age`], and when that was given.
+    age: (Duration, Time),
 }
 
 struct Closing {
@@ -211,15 +213,24 @@ impl Connection {
         shared: &mut Shared,
         (terms, scope): (SessionTerms, Option<Box<SessionScope>>),
         timeout: Duration,
-        is_yielding: bool,
+        (is_yielding, age): (bool, Duration),
     ) {
         self.is_durable = terms.expiry_millis > 0;
         if (timeout.is_zero() && scope.is_none()) || !context.directory.is_version_6_active() {
             return self.start_call(shared, ConnectionCall::Claim, DeviceAction::Claim(self.get_owner(context), terms));
         }
         let (deadline, backoff, first_epoch) = Default::default();
-        let claim =
-            PendingClaim { terms, scope, timeout, deadline, backoff, is_yielding, first_epoch, may_end_filters: true };
+        let claim = PendingClaim {
+            terms,
+            scope,
+            timeout,
+            deadline,
+            backoff,
+            is_yielding,
+            first_epoch,
+            may_end_filters: true,
+            age: (age, context.now),
+        };
         self.claim = Some(claim.into());
         self.request_epoch(context, shared);
     }
@@ -232,13 +243,23 @@ impl Connection {
         }
     }
 
-    fn send_conditional_claim(&mut self, context: &Context, shared: &mut Shared, epoch: Epoch) {
+    fn send_conditional_claim(
+        &mut self,
+        context: &Context,
+        shared: &mut Shared,
+        (epoch, is_epoch_recent): (Epoch, bool),
+    ) {
         let owner = self.get_owner(context);
         let Some(claim) = &mut self.claim else { return };
         let waits_for_release = context.now < *claim.deadline.get_or_insert(context.now + claim.timeout);
         let (terms, first_epoch) = (claim.terms.clone(), *claim.first_epoch.get_or_insert(epoch));
-        let yield_terms =
-            claim.is_yielding.then_some(YieldTerms { first_epoch, may_end_filters: claim.may_end_filters });
+        let age_millis = get_millis(claim.age.0.saturating_add(context.now - claim.age.1));
+        let yield_terms = claim.is_yielding.then_some(YieldTerms {
+            first_epoch,
+            may_end_filters: claim.may_end_filters,
+            age_millis,
+            is_epoch_recent,
+        });
         let scope = claim.scope.clone();
         let action = DeviceAction::ConditionalClaim { owner, terms, waits_for_release, yield_terms, scope };
         let operation = Operation::Device(DeviceCall { device: self.identity.device, epoch, action }.into());
@@ -554,10 +575,10 @@ impl Connection {
     }
 
     pub fn handle_attachment(&mut self, context: &Context, shared: &mut Shared, attachment: Attachment) {
-        let Attachment { epoch, status, session, .. } = attachment;
+        let Attachment { epoch, status, session, is_epoch_recent, .. } = attachment;
         let (name, is_session) = (status.group.clone(), status.group == self.identity.session);
         if self.phase == Phase::Claiming {
-            self.send_conditional_claim(context, shared, epoch);
+            self.send_conditional_claim(context, shared, (epoch, is_epoch_recent));
         } else if epoch > self.identity.epoch || (is_session && epoch < self.identity.epoch) {
             self.handle_takeover(context, shared);
         } else if is_session {

@@ -10,8 +10,8 @@ use crate::{ConnectOptions, ConnectionId, DeviceCommand, DeviceEvent, DeviceMess
 use documented::DocumentedFields;
 use listcast_directory::{Context, DirectoryUpdate};
 use listcast_group::delivery::{FetchAnswer, MessageBatch};
-use listcast_group::device::{DeviceAck, Epoch, MAX_ACK_COUNT, SessionTerms, StoredWill};
-use listcast_group::edge::{EdgeUpdate, FromEdge, ToEdge};
+use listcast_group::device::{DeviceAck, DeviceAction, DeviceCall, Epoch, MAX_ACK_COUNT, SessionTerms, StoredWill};
+use listcast_group::edge::{EdgeUpdate, FromEdge, Membership, ToEdge};
 use listcast_group::protocol::Message;
 use listcast_group::{ErrorCode, GroupName, Operation, OperationError, Response, Sequence};
 use listcast_wire::{PeerId, Threshold, ThresholdKind, Time};
@@ -114,6 +114,7 @@ impl Edge {
             is_paused,
             takeover_timeout,
             is_yielding,
+            age,
         } = options;
         self.check_readiness(context)?;
         if !(1..=MAX_WINDOW).contains(&window) {
@@ -137,7 +138,7 @@ impl Edge {
         let terms = SessionTerms { is_clean, expiry_millis, will: will.map(encode_will).transpose()? };
         let id = self.create_connection_id()?;
         let mut connection = Connection::new(id, identity, Window::new(window, is_paused, context.now));
-        connection.start_claim(context, &mut self.shared, (terms, scope), takeover_timeout, is_yielding);
+        connection.start_claim(context, &mut self.shared, (terms, scope), takeover_timeout, (is_yielding, age));
         self.connections.insert(id, connection.into());
         self.shared.outbox.statistics.connect_count += 1;
         Ok(id)
@@ -185,7 +186,7 @@ impl Edge {
     /// Handles the result of an [`EdgeOutput::Call`].
     pub fn handle_completion(&mut self, context: &Context, token: u64, result: Result<Response, OperationError>) {
         let (id, caller) = match self.shared.outbox.finish_call(context.now, token, &result) {
-            None => return,
+            None | Some(Caller::Primary) => return,
             Some(caller @ (Caller::Connection(id) | Caller::Stream(id, _) | Caller::Publication(id, _))) => {
                 (id, caller)
             }
@@ -316,6 +317,17 @@ impl Edge {
                     self.connections.insert(id, adoption.into());
                     self.shared.outbox.statistics.adoption_count += 1;
                 }
+            }
+            ToEdge::VerifyMembership(membership) => {
+                self.shared.outbox.send_to_shard(
+                    context,
+                    membership.session_hash,
+                    FromEdge::VerifyMembership(membership),
+                );
+            }
+            ToEdge::DropMembership(Membership { group, device, epoch, .. }) => {
+                let operation = Operation::Device(DeviceCall { device, epoch, action: DeviceAction::Leave }.into());
+                self.shared.outbox.start_call(Caller::Primary, &group, operation, false);
             }
             ToEdge::RequestRelease { connection } => {
                 let connection = self.connections.get(&ConnectionId(connection));

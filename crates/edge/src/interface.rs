@@ -82,6 +82,9 @@ pub struct ConnectOptions {
     pub takeover_timeout: Duration,
     /// Whether the connection starts as after a [`DeviceCommand::YieldClaim`] that may end filters.
     pub is_yielding: bool,
+    /// The device has opened the connection at least this long ago. A yielding claim fails if a connection at another edge
+    /// has claimed the session since.
+    pub age: Duration,
 }
 
 impl ConnectOptions {
@@ -97,6 +100,7 @@ impl ConnectOptions {
             is_paused: false,
             takeover_timeout: Duration::ZERO,
             is_yielding: false,
+            age: Duration::ZERO,
         }
     }
 }

@@ -44,6 +44,8 @@ pub(crate) enum Caller {
     Publication(ConnectionId, u64),
     /// The cursors of the streams of one group.
     Acks(GroupName, Vec<(ConnectionId, Sequence)>),
+    /// A primary asks again if the call has had no effect.
+    Primary,
 }
 
 struct PendingCall {

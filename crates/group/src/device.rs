@@ -40,7 +40,7 @@ pub const MAX_CHECKED_MESSAGE_COUNT: usize = 1024;
 pub const OTHER_DEVICE: Epoch = Epoch::MAX;
 /// An edge keeps its sessions for this long after it is marked down, so that its devices can resume before their wills.
 pub const EVICTION_DELAY: std::time::Duration = std::time::Duration::from_secs(10);
-/// A yielding claim must reach its shard within this time after the start of its connection.
+/// A yielding claim must read its epoch within this time after the start of its connection.
 pub const YIELD_PERIOD: std::time::Duration = std::time::Duration::from_secs(1);
 /// The only admin of a group that a device has created. Such a group is deleted once it has no member and no value.
 pub const AUTOMATIC_ADMIN: PeerId = PeerId::from_device_hash([0; 11]);
@@ -191,6 +191,10 @@ pub struct YieldTerms {
     pub first_epoch: Epoch,
     /// Whether the connection's requests may end a filter, or shorten the session's expiry.
     pub may_end_filters: bool,
+    /// The connection has existed for at least this long. It is superseded by a younger claim of another edge.
+    pub age_millis: u64,
+    /// From the attach that has read the call's epoch. So a delay of the call does not make that epoch old.
+    pub is_epoch_recent: bool,
 }
 
 /// What a [`DeviceCall`] does. Those that concern the record are calls to the session's name, and the others to a group. A
@@ -252,11 +256,15 @@ pub enum DeviceAction {
     DiscardWill,
     /// Ends the membership, which stays owed its messages until [`Self::Leave`]. Needs protocol version 6.
     Suspend,
-    /// Like [`Self::Join`], but keeps what earlier memberships are owed, and a current one. Yields the sequence after the
-    /// group's newest message. Needs protocol version 6.
-    Rejoin {
+    /// Like [`Self::Join`], and records where the session is. Yields the sequence after the group's newest message. Needs
+    /// protocol version 6.
+    JoinForSession {
         /// Whether [`Self::Create`] comes first.
         creates_group: bool,
+        /// Whether it keeps what earlier memberships are owed, and a current one.
+        is_rejoin: bool,
+        /// See [`crate::edge::Membership::session_hash`].
+        session_hash: u64,
     },
     /// Like [`Self::Mark`], for the end of a filter. A compact group keeps the present values that the device is owed, also
     /// if they are replaced. Needs protocol version 6.

@@ -6,7 +6,7 @@
 use crate::delivery::{Fetch, GroupStatus, MessageBatch};
 use crate::device::{Epoch, SessionState};
 use crate::{GroupName, Sequence};
-use listcast_wire::PeerId;
+use listcast_wire::{PeerId, implement_extended_serde};
 use serde::{Deserialize, Serialize};
 
 /// Is set in the tokens of an edge's calls and in the IDs of its fetches, and in none of the member's own.
@@ -40,7 +40,7 @@ pub struct Attach {
 }
 
 /// The answer to an [`Attach`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Attachment {
     /// The ID of the request.
     pub id: u64,
@@ -54,6 +54,23 @@ pub struct Attachment {
     pub status: GroupStatus,
     /// Its session, if that was asked for and exists.
     pub session: Option<SessionState>,
+    /// Whether the session got its epoch within [`crate::device::YIELD_PERIOD`]. Needs protocol version 6.
+    pub is_epoch_recent: bool,
+}
+
+implement_extended_serde!(Attachment { id, table_id, head, epoch, status, [session + is_epoch_recent] });
+
+/// A device's membership from before a restore. The backup may have copied its session's record at another time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// The group.
+    pub group: GroupName,
+    /// The device.
+    pub device: PeerId,
+    /// Its fence in the group, which a later join raises.
+    pub epoch: Epoch,
+    /// The hash of the session's name, by the directory.
+    pub session_hash: u64,
 }
 
 /// A message from an edge to a primary.
@@ -77,6 +94,8 @@ pub enum FromEdge {
     Fetch(PeerId, Box<Fetch>),
     /// Answers [`ToEdge::ListActiveDevices`] for this group.
     ActiveDevices(GroupName, Vec<PeerId>),
+    /// Answered by [`ToEdge::DropMembership`] if the session's record lacks the group. Needs protocol version 6.
+    VerifyMembership(Membership),
 }
 
 /// A message from a primary to one edge.
@@ -116,6 +135,10 @@ pub enum ToEdge {
         /// A device is active unless it has had a delivery for this long, and has acknowledged none.
         period_millis: u64,
     },
+    /// Asks the primary's own edge to pass this to the session's shard. Needs protocol version 6.
+    VerifyMembership(Membership),
+    /// Asks the edge to leave the group for the device. Needs protocol version 6.
+    DropMembership(Membership),
 }
 
 /// A multicast to the edges of a name.

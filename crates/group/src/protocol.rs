@@ -79,7 +79,7 @@ impl ToShard {
             Self::Fetches(fetches) => fetches.retain_mut(|fetch| keeps_name(&mut fetch.report.group)),
             Self::Edge(_, FromEdge::Attach(attaches)) => attaches.retain_mut(|attach| keeps_name(&mut attach.name)),
             Self::Edge(_, FromEdge::Detach { names, .. }) => names.retain_mut(keeps_name),
-            Self::AckAbsence(_) | Self::Edge(_, FromEdge::Poll { .. }) => {}
+            Self::AckAbsence(_) | Self::Edge(_, FromEdge::Poll { .. } | FromEdge::VerifyMembership(_)) => {}
         }
         true
     }

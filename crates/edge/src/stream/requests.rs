@@ -41,6 +41,14 @@ fn is_current_filter(filter: &Filter, pattern: &str) -> bool {
     filter.end.is_none() && filter.pattern == pattern
 }
 
+fn create_join(link: &Link, creates_group: bool, is_rejoin: bool) -> DeviceAction {
+    let session_hash = link.context.directory.get_group_hash(&link.identity.session);
+    match link.context.directory.is_version_6_active() {
+        true => DeviceAction::JoinForSession { creates_group, is_rejoin, session_hash },
+        false => DeviceAction::Join { creates_group },
+    }
+}
+
 impl Stream {
     pub fn push_change(&mut self, token: u64, start_time: Time, change: Change) {
         self.changes.push_back(PendingChange {
@@ -139,7 +147,7 @@ impl Stream {
             _ if self.filters.is_none() => self.save_filters(link, Some(Vec::new())),
             (None, _) if self.find_last_sequence().is_none() => {
                 self.has_left = false;
-                self.call_group(link, StreamCall::Join, DeviceAction::Join { creates_group });
+                self.call_group(link, StreamCall::Join, create_join(link, creates_group, false));
             }
             (None, _) => {
                 // The notice of a removal would end the new filter too, so it goes first unless it waits for the device.
@@ -150,7 +158,7 @@ impl Stream {
                     }
                 }
                 match self.can_suspend(link) {
-                    true => self.call_group(link, StreamCall::Rejoin, DeviceAction::Rejoin { creates_group }),
+                    true => self.call_group(link, StreamCall::Rejoin, create_join(link, creates_group, true)),
                     false => self.call_group(link, StreamCall::Mark, DeviceAction::Mark),
                 }
             }

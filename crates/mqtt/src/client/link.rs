@@ -34,6 +34,9 @@ pub trait Socket {
     /// Returns the time between the arrivals of the last data and of the end, for a socket that is closed.
     fn measure_close_delay(&self) -> Option<Duration>;
 
+    /// Returns a lower bound of the time since the last data has arrived.
+    fn measure_input_age(&self, now: Instant) -> Duration;
+
     /// Returns the offsets of the written bytes that the client's machine has not acknowledged.
     fn find_unacknowledged_range(&self) -> Option<Range<u64>>;
 }

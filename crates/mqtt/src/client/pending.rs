@@ -74,6 +74,9 @@ impl<S: Socket> PendingClient<S> {
         ready!(registration.poll_predecessor(context));
         let presence = link.check_presence(context, now, &mut codec.input);
         handshake.options.is_yielding = presence == Some(true);
+        if handshake.options.is_yielding {
+            handshake.options.age = link.socket.measure_input_age(now);
+        }
         Poll::Ready(presence.is_some())
     }
 

@@ -65,6 +65,7 @@ impl Handshake {
             is_paused: true,
             takeover_timeout: TAKEOVER_TIMEOUT,
             is_yielding: false,
+            age: Duration::ZERO,
         };
         let retention_seconds = u32::try_from(policy.retention.as_secs()).unwrap_or(u32::MAX);
         let answer = ConnectAck {

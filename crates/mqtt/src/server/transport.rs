@@ -19,6 +19,8 @@ use tokio_tungstenite::tungstenite::handshake::server::{ErrorResponse, Request, 
 use tokio_tungstenite::tungstenite::http::{HeaderValue, header::SEC_WEBSOCKET_PROTOCOL};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
+/// The kernel measures the ages of a socket in ticks of at most this length.
+const MAX_KERNEL_TICK: Duration = Duration::from_millis(10);
 const READ_BYTES: usize = 16 << 10;
 /// Ends the connection of a vanished client that has no Keep Alive.
 const KEEPALIVE: TcpKeepalive =
@@ -152,6 +154,10 @@ impl Socket for Transport {
 
     fn measure_close_delay(&self) -> Option<Duration> {
         measure_input_ages(self.stream.get_socket()).map(|[data_age, end_age, _]| data_age.saturating_sub(end_age))
+    }
+
+    fn measure_input_age(&self, _: std::time::Instant) -> Duration {
+        measure_input_ages(self.stream.get_socket()).unwrap_or_default()[0].saturating_sub(MAX_KERNEL_TICK)
     }
 
     fn find_unacknowledged_range(&self) -> Option<Range<u64>> {

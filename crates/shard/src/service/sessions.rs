@@ -2,16 +2,15 @@
 //! forgets what is over. The schedule is soft state, which a scan rebuilds.
 
 use super::Server;
-use crate::outbox::ShardOutput;
 use crate::state::devices::{DeviceEntry, DeviceKey, Session};
 use crate::state::group::get_tick_millis;
+use crate::state::hash_ordered_map::get_hash_prefix;
 use listcast_directory::Tenancy;
-use listcast_group::Sequence;
 use listcast_group::device::{EVICTION_DELAY, YIELD_PERIOD};
-use listcast_group::edge::ToEdge;
-use listcast_group::protocol::ToMember;
-use listcast_wire::{Endpoint, Lane, Time, Timers};
-use std::collections::BTreeMap;
+use listcast_group::edge::{Membership, ToEdge};
+use listcast_group::{GroupName, Sequence};
+use listcast_wire::{Endpoint, Time, Timers};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,12 +37,27 @@ pub(super) struct SessionReviews {
     next_step_time: Time,
     /// Has the kicks that the last scan has applied.
     tenancy: Arc<Tenancy>,
+    /// When this primary has first asked about a membership from before a restore.
+    first_verification_time: Option<Time>,
+    /// The time and the edge of each session's last connection, and their keys in order, for at least [`YIELD_PERIOD`].
+    recent_claims: BTreeMap<DeviceKey, (Time, Endpoint)>,
+    claim_queue: VecDeque<(Time, DeviceKey)>,
 }
 
 impl SessionReviews {
     pub fn poll_timeout(&self) -> Option<Time> {
         let deadline = self.timers.get_earliest().into_iter().chain(self.scan.map(|(time, _)| time)).min();
         deadline.map(|time| time.max(self.next_step_time))
+    }
+
+    pub fn record_claim(&mut self, now: Time, key: DeviceKey, edge: Endpoint) {
+        while let Some((time, key)) = self.claim_queue.pop_front_if(|(time, _)| now - *time >= YIELD_PERIOD) {
+            if self.recent_claims.get(&key).is_some_and(|&(last_time, _)| last_time == time) {
+                self.recent_claims.remove(&key);
+            }
+        }
+        self.recent_claims.insert(key, (now, edge));
+        self.claim_queue.push_back((now, key));
     }
 
     /// A running scan continues, because frequent restarts would keep it from its end.
@@ -114,6 +128,11 @@ impl Server<'_> {
         self.service.sessions.timers.cancel(&key);
         let Some(record) = self.state.devices.get_record(key) else { return };
         match record.session.as_deref() {
+            None if let Some(session_hash) = record.session_hash
+                && let Some(group) = self.find_device_group(key) =>
+            {
+                self.review_membership(key, Membership { group, device: key.1, epoch: record.epoch, session_hash });
+            }
             None if self.get_age_millis(record.clock) < FENCE_LIFETIME_MILLIS => {}
             None => self.append_device_entry(DeviceEntry::Forget(key)),
             Some(session) if self.is_revived(&session.name, Sequence::MAX) => {
@@ -121,6 +140,46 @@ impl Server<'_> {
             }
             Some(&Session { owner: Some(owner), .. }) => self.review_owner(key, owner.edge),
             Some(_) => self.review_unowned_session(key),
+        }
+    }
+
+    /// Returns whether a connection at another edge than `edge` has claimed the session within the last `age_millis`. One
+    /// edge orders its own connections.
+    pub(super) fn has_later_claim(&self, key: DeviceKey, edge: Endpoint, age_millis: u64) -> bool {
+        self.service.sessions.recent_claims.get(&key).is_some_and(|&(time, other_edge)| {
+            other_edge != edge && self.context.now - time < Duration::from_millis(age_millis)
+        })
+    }
+
+    /// Returns the group with the hash of `key`, if the device of `key` is among its recipients.
+    fn find_device_group(&self, (hash, device): DeviceKey) -> Option<GroupName> {
+        let (name, group) =
+            self.state.groups.iter_prefix(get_hash_prefix(hash)).find(|(name, _)| name.get_hash() == hash)?;
+        (group.find_recipient(device).is_some() || self.state.find_archived(name, device).is_some())
+            .then(|| name.without_home())
+    }
+
+    /// Asks for the session of a membership that no connection has used since the restore, at doubling intervals. Only a
+    /// missing one is answered.
+    fn review_membership(&mut self, key: DeviceKey, membership: Membership) {
+        if membership.epoch < self.context.directory.get_index_floor() {
+            self.send_to_edge(self.context.local, ToEdge::VerifyMembership(membership));
+            let (now, reviews) = (self.context.now, &mut self.service.sessions);
+            let delay = ADOPTION_INTERVAL.max(now - *reviews.first_verification_time.get_or_insert(now));
+            if delay < SCAN_INTERVAL {
+                reviews.timers.set(key, now + delay);
+            }
+        }
+    }
+
+    pub(super) fn verify_membership(&mut self, edge: Endpoint, membership: Membership) {
+        let session = self.state.devices.find_session((membership.session_hash, membership.device));
+        if self.state.shard.contains_hash(membership.session_hash)
+            && session.is_none_or(|session| !session.state.groups.contains_group(&membership.group))
+        {
+            // A deposed primary must not answer.
+            self.append_barrier();
+            self.send_to_edge(edge, ToEdge::DropMembership(membership));
         }
     }
 
@@ -179,8 +238,7 @@ impl Server<'_> {
         let has_due_will = lapse.is_will_due || session.state.due_will.is_some();
         let delay = if has_due_will || (lapse.is_expired && !session.state.groups.is_empty()) {
             let (name, epoch) = (session.name.clone(), self.state.devices.get_epoch(key));
-            let message = ToMember::Edge(ToEdge::Adopt { name, device: key.1, epoch });
-            self.hold_output(ShardOutput::ToMember { to: self.context.local, lane: Lane::Data, message }, None);
+            self.send_to_edge(self.context.local, ToEdge::Adopt { name, device: key.1, epoch });
             ADOPTION_INTERVAL
         } else if lapse.is_expired {
             // A yielding claim that is still waiting must find the epoch of a later connection.

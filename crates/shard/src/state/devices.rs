@@ -67,6 +67,8 @@ pub(crate) enum DeviceEntry {
     SetAccount(DeviceKey, u64),
     /// Sets [`SessionState::may_be_restored`]. Needs protocol version 6.
     MarkPossiblyRestored(DeviceKey),
+    /// Sets [`DeviceRecord::session_hash`]. Needs protocol version 6.
+    SetSessionHash(DeviceKey, u64),
 }
 
 /// What the end of a session's last connection has made due.
@@ -127,6 +129,9 @@ pub(crate) struct DeviceRecord {
     pub clock: ClockMillis,
     #[n(2)]
     pub session: Option<Box<Session>>,
+    /// Locates the session of a group's member. The fence then lasts as long as the membership. Needs protocol version 6.
+    #[n(3)]
+    pub session_hash: Option<u64>,
 }
 
 impl Session {
@@ -266,6 +271,13 @@ impl DeviceTable {
                 ..=1 => self.session_counts.remove(&account),
                 count => self.session_counts.insert(account, count - 1),
             };
+        }
+    }
+
+    pub(super) fn set_session_hash(&mut self, key: DeviceKey, hash: u64) {
+        if let Some(record) = self.records.get_mut(&key) {
+            record.session_hash = Some(hash);
+            self.dirty_keys.insert(key);
         }
     }
 

@@ -137,7 +137,8 @@ impl Simulation {
         self.history.mqtt.connections.push(connection);
         self.mqtt.sockets.insert(number, tcp.clone());
         self.remove_stopped_servers();
-        let (socket, machine) = (NodeSocket { tcp, is_ended: false }, &self.cluster.machines[peer]);
+        let (socket, machine) =
+            (NodeSocket { tcp, is_ended: false, origin: self.mqtt.origin }, &self.cluster.machines[peer]);
         if let Some(process) = &machine.process {
             let (_, server) = self.mqtt.servers.entry(peer).or_insert_with(|| (machine.run_count, Server::default()));
             server.accept_client(process, number, socket, self.mqtt.origin + (now - Time(0)));

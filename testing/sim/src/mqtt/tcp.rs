@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use listcast_mqtt::Socket;
@@ -83,6 +83,8 @@ impl Tcp {
 pub struct NodeSocket {
     pub tcp: Rc<RefCell<Tcp>>,
     pub is_ended: bool,
+    /// The instant of the simulation's time 0.
+    pub origin: Instant,
 }
 
 impl Drop for NodeSocket {
@@ -126,6 +128,10 @@ impl Socket for NodeSocket {
     fn measure_close_delay(&self) -> Option<Duration> {
         let pipe = &self.tcp.borrow().to_node;
         Some(pipe.end_time? - pipe.last_data_time)
+    }
+
+    fn measure_input_age(&self, now: Instant) -> Duration {
+        now - (self.origin + (self.tcp.borrow().to_node.last_data_time - Time(0)))
     }
 
     fn find_unacknowledged_range(&self) -> Option<Range<u64>> {

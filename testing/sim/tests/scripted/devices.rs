@@ -958,7 +958,7 @@ fn connection_whose_edge_dies_during_its_claim_cancels_no_delayed_will() -> Test
         let options = |subject| ConnectOptions { will: create_will(subject, SECOND * 5), ..create_options("phone") };
         let (lost, _) = connect(&mut simulation, EDGES[0], options("lost"))?;
         disconnect(&mut simulation, lost, false)?;
-        // The claim is on its way when its edge dies.
+        // The edge dies between its claim and the answer to its attach.
         simulation.apply_fault(Fault::SetDelay(EDGES[1], MILLISECOND * 100))?;
         simulation.connect_device(EDGES[1], options("unconnected")).unwrap();
         simulation.advance_time(MILLISECOND * 150)?;
@@ -1014,5 +1014,40 @@ fn paused_edge_does_not_report_its_eviction_as_a_takeover() -> TestResult {
     simulation.advance_time(SECOND * 20)?;
     simulation.heal_faults()?;
     assert_eq!(wait_for_closing(&mut simulation, connection)?, Err(ErrorCode::Unavailable));
+    Ok(())
+}
+
+#[test]
+fn yielding_claim_follows_no_younger_connection_of_another_edge() -> TestResult {
+    for (edge, age, is_accepted) in [(0, SECOND / 2, false), (0, Duration::ZERO, true), (1, SECOND / 2, true)] {
+        let mut simulation = start_with_group(|_| {})?;
+        let options = ConnectOptions { takeover_timeout: SECOND, ..create_options("phone") };
+        let (other, _) = connect(&mut simulation, EDGES[1], options.clone())?;
+        disconnect(&mut simulation, other, true)?;
+        let yielding = simulation.connect_device(EDGES[edge], ConnectOptions { is_yielding: true, age, ..options });
+        let is_connected = |event: &_| Some(matches!(event, DeviceEvent::Connected { .. }));
+        assert_eq!(wait_for_event(&mut simulation, yielding.unwrap(), is_connected)?, is_accepted);
+    }
+    Ok(())
+}
+
+#[test]
+fn delayed_yielding_claim_erases_no_later_session() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let later = connect_subscriber(&mut simulation, EDGES[0], create_options("phone"))?;
+    disconnect(&mut simulation, later, true)?;
+    simulation.apply_fault(Fault::SetDelay(EDGES[1], MILLISECOND * 100))?;
+    let options =
+        ConnectOptions { is_clean: true, is_yielding: true, takeover_timeout: SECOND, ..create_options("phone") };
+    let yielding = simulation.connect_device(EDGES[1], options).unwrap();
+    // The attach that reads the epoch is on its way, and only the claim gets the longer delay.
+    simulation.advance_time(MILLISECOND * 50)?;
+    simulation.apply_fault(Fault::SetDelay(EDGES[1], MILLISECOND * 1500))?;
+    simulation.advance_time(MILLISECOND * 300)?;
+    simulation.send_device_command(yielding, DeviceCommand::Disconnect { discards_will: true, expiry: None });
+    simulation.advance_time(SECOND)?;
+    simulation.heal_faults()?;
+    wait_for_closing(&mut simulation, yielding).map(drop)?;
+    assert_eq!(connect(&mut simulation, EDGES[0], create_options("phone"))?.1, 1);
     Ok(())
 }

@@ -34,7 +34,7 @@ pub(super) fn needs_last_sequence(operation: &Operation) -> bool {
             | DeviceAction::Mark
             | DeviceAction::EndFilter
             | DeviceAction::Join { creates_group: true }
-            | DeviceAction::Rejoin { creates_group: true }
+            | DeviceAction::JoinForSession { creates_group: true, .. }
     )
 }
 
@@ -45,7 +45,7 @@ pub(super) fn may_start_group(operation: &Operation) -> bool {
         call.action,
         DeviceAction::Create
             | DeviceAction::Join { creates_group: true }
-            | DeviceAction::Rejoin { creates_group: true }
+            | DeviceAction::JoinForSession { creates_group: true, .. }
     )
 }
 
@@ -57,7 +57,7 @@ pub(super) fn list_device_locators(state: &ShardState, name: &GroupName, operati
             if matches!(
                 call.action,
                 DeviceAction::Join { .. }
-                    | DeviceAction::Rejoin { .. }
+                    | DeviceAction::JoinForSession { .. }
                     | DeviceAction::Suspend
                     | DeviceAction::EndFilter
                     | DeviceAction::Leave
@@ -104,6 +104,8 @@ impl Server<'_> {
                 let is_owner = session.is_some_and(|next| next.owner == Some(owner));
                 let connection_epoch = session.and_then(|next| next.connection_epoch).unwrap_or(0);
                 require(is_owner || yield_terms.is_none_or(|next| connection_epoch <= next.first_epoch), Superseded)?;
+                let is_followed = |terms: YieldTerms| self.has_later_claim(key, owner.edge, terms.age_millis);
+                require(is_owner || !yield_terms.is_some_and(is_followed), Superseded)?;
                 let is_overtaken = self.state.devices.get_epoch(key) != epoch
                     || yield_terms.is_some_and(|yield_terms| self.harms_recent_claim(key, terms, yield_terms));
                 if !is_owner && is_overtaken {
@@ -156,14 +158,19 @@ impl Server<'_> {
             DeviceAction::Create => {
                 self.pass_fence(key, epoch).and_then(|()| self.create_group(name, &row)).map(|()| 0)?
             }
-            DeviceAction::Join { creates_group } | DeviceAction::Rejoin { creates_group } => {
+            DeviceAction::Join { creates_group } | DeviceAction::JoinForSession { creates_group, .. } => {
                 self.pass_fence(key, epoch)?;
                 if creates_group {
                     self.create_group(name, &row)?;
                 }
-                let is_rejoin = matches!(action, DeviceAction::Rejoin { .. });
+                let is_rejoin = matches!(action, DeviceAction::JoinForSession { is_rejoin: true, .. });
                 let recipient = self.state.find_live_group(name).and_then(|group| group.find_recipient(device));
                 require(!is_rejoin || recipient.is_none_or(Recipient::can_resume), OutsideLimits)?;
+                if let DeviceAction::JoinForSession { session_hash, .. } = *action
+                    && self.state.devices.get_record(key).is_some_and(|next| next.session_hash != Some(session_hash))
+                {
+                    self.append_device_entry(DeviceEntry::SetSessionHash(key, session_hash));
+                }
                 self.join_group(name, device, if is_rejoin { DeviceEntry::Rejoin } else { DeviceEntry::Join })?
             }
             DeviceAction::Suspend => {
@@ -262,10 +269,10 @@ impl Server<'_> {
 
     /// A revoked device can only leave its groups, and end its session.
     fn check_revocation(&self, call: &DeviceCall) -> Result<(), Refusal> {
-        use DeviceAction::{Claim, ConditionalClaim, Create, Join, Rejoin, Send};
+        use DeviceAction::{Claim, ConditionalClaim, Create, Join, JoinForSession, Send};
         let is_restricted = matches!(
             call.action,
-            Claim(..) | ConditionalClaim { .. } | Create | Join { .. } | Rejoin { .. } | Send(..)
+            Claim(..) | ConditionalClaim { .. } | Create | Join { .. } | JoinForSession { .. } | Send(..)
         );
         let reason = if self.context.directory.is_version_6_active() { DeviceRevoked } else { NotMember };
         require(!(is_restricted && self.context.directory.is_revoked(&call.device)), reason)
@@ -291,12 +298,17 @@ impl Server<'_> {
         session.owner.filter(|&other| other != owner && self.context.directory.is_live(other.edge))
     }
 
-    /// Returns whether the session was claimed within [`YIELD_PERIOD`], and a claim with `terms` would end that connection,
+    pub(in crate::service) fn is_epoch_recent(&self, key: DeviceKey) -> bool {
+        let record = self.state.devices.get_record(key).filter(|record| record.session.is_some());
+        record.is_some_and(|record| u128::from(self.get_age_millis(record.clock)) < YIELD_PERIOD.as_millis())
+    }
+
+    /// Returns whether the session's epoch was recent, and a claim with `terms` would end that connection,
     /// cancel its will, or shorten the life of its filters.
     fn harms_recent_claim(&self, key: DeviceKey, terms: &SessionTerms, yield_terms: YieldTerms) -> bool {
-        let Some(record) = self.state.devices.get_record(key) else { return false };
-        let is_recent = u128::from(self.get_age_millis(record.clock)) < YIELD_PERIOD.as_millis();
-        let Some(session) = record.session.as_deref().filter(|_| is_recent) else { return false };
+        let Some(session) = self.state.devices.find_session(key).filter(|_| yield_terms.is_epoch_recent) else {
+            return false;
+        };
         let Some(disconnect_clock) = session.disconnect_clock else { return true };
         let lapse = session.get_lapse(self.get_age_millis(disconnect_clock), false);
         let has_filters = !lapse.is_expired && session.state.groups.has_filters();
@@ -333,6 +345,9 @@ impl Server<'_> {
             terms: terms.cloned(),
             lapse,
         });
+        if terms.is_some() {
+            self.service.sessions.record_claim(self.context.now, key, owner.edge);
+        }
         self.raise_status_floor(name);
         self.review_device(key);
         Ok(self.state.devices.get_epoch(key))

@@ -79,6 +79,7 @@ impl Server<'_> {
                 }
             }
             _ if self.is_backlogged() => {}
+            FromEdge::VerifyMembership(membership) => self.verify_membership(edge, membership),
             FromEdge::Attach(requests) => self.answer_attaches(edge, requests),
             FromEdge::Poll { confirmed } => self.answer_poll(edge, hash, confirmed),
         }
@@ -199,6 +200,7 @@ impl Server<'_> {
             epoch: self.state.devices.get_epoch(key),
             status,
             session,
+            is_epoch_recent: self.context.directory.is_version_6_active() && self.is_epoch_recent(key),
         })
     }
 

@@ -35,6 +35,7 @@ impl ShardState {
                 devices.update_session(key, |session| session.state.groups.set_filters(group, filters))
             }
             DeviceEntry::ClearDueWill(key) => devices.update_session(key, Session::clear_earlier_wills),
+            DeviceEntry::SetSessionHash(key, hash) => devices.set_session_hash(key, hash),
             DeviceEntry::SetAccount(key, account) => devices.set_account(key, account),
             DeviceEntry::SetState(key, state) => {
                 devices.update_session(key, |session| session.state.set_front_end_state(state))

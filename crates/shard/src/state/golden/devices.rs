@@ -89,6 +89,7 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
         27 => DeviceEntry::EndFilter(group, device),
         28 => DeviceEntry::SetAccount(key, variety.into()),
         29 => DeviceEntry::MarkPossiblyRestored(key),
+        30 => DeviceEntry::SetSessionHash((group.get_hash(), device), name.get_hash()),
         _ => return None,
     })))
 }
