@@ -28,6 +28,8 @@ The edge reports when a group has passed its open deliveries, because a deleted 
 | A ring of 4,096 | Cheap to release, but the copy returns eight times as soon |
 | **A start that passes only repeated identifiers** | Taken. Traffic alone never moves it, so the identifiers of an undone history are near it |
 
+The first version did not move the start after a skip, when no identifier is known yet. Under power losses, `mosquitto_sub` then repeated up to 19 messages per run (measured). The start now moves after the release.
+
 If the start has moved by more than 1,024 since the backup, mqtt.js can still exceed its Receive Maximum. Each reconnect releases 1,024 more, so that ends after at most 32.
 
 ## Knowing that a PUBREL is read
@@ -45,6 +47,8 @@ A second restore can choose the identifier that the client holds from the first,
 
 - **Paho stalled after 2,048 unanswered PUBRELs.** Each lost connection can leave some. The same PUBREC now ends those beyond 1,024, which is the largest window. The test is `test_unanswered_releases_of_earlier_connections_stop_no_delivery`.
 - **Paho's `connect(); subscribe()` lost its session** until its first ping or ack. Such a SUBSCRIBE now gets a PUBREL before its SUBACK, and the PUBCOMP confirms the session. Trusting TCP's ack instead would bring 1505 back behind every proxy. The test is `test_paho_keeps_a_session_that_it_has_subscribed_before_the_connack`.
+
+`mosquitto_sub -V 5` still exits with a protocol error if it loses the PUBRECs of a full window, because its second copies count toward its Receive Maximum. It does the same with the Mosquitto broker (measured, once each). The messages that it holds end with its process.
 
 ## A change of a filter's options
 

@@ -32,6 +32,8 @@ enum Release {
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub(super) struct Allocator {
     next_index: u16,
+    /// How far the start has yet to move. After a restore, that waits for the release.
+    start_step: u16,
     release: Release,
     /// The connection's first new delivery. Its PUBREC shows that the client has read the PUBRELs before it.
     first_id: Option<NonZeroU16>,
@@ -68,15 +70,20 @@ impl<Output> Exchanges<Output> {
         let ring_ids = self.inherited_ids.iter().map(|id| id.get()).filter(|&id| id >= RING_LENGTH);
         let indexes = ring_ids.map(|id| id.wrapping_sub(self.state.ring_start) % RING_LENGTH);
         // The second half of the ring has the identifiers that the start has passed.
-        let step = indexes.filter(|&index| index < RING_LENGTH / 2).max().map_or(0, |index| index + 1);
-        if step + MIN_CYCLE_LENGTH <= self.count_known_ids() {
-            self.state.ring_start = self.state.ring_start.wrapping_add(step) % RING_LENGTH;
-            self.state.unknown_indexes = self.state.unknown_indexes.map(|(first, end)| (first - step, end - step));
-        }
+        let start_step = indexes.filter(|&index| index < RING_LENGTH / 2).max().map_or(0, |index| index + 1);
         let mut surplus_ids = self.list_received_ids();
         surplus_ids.truncate(surplus_ids.len().saturating_sub(listcast_edge::MAX_WINDOW as usize));
         surplus_ids.shrink_to_fit();
-        self.allocator = Allocator { surplus_ids, ..Allocator::default() };
+        self.allocator = Allocator { start_step, surplus_ids, ..Allocator::default() };
+        self.move_start();
+    }
+
+    fn move_start(&mut self) {
+        if self.allocator.start_step + MIN_CYCLE_LENGTH <= self.count_known_ids() {
+            let step = std::mem::take(&mut self.allocator.start_step);
+            self.state.ring_start = self.state.ring_start.wrapping_add(step) % RING_LENGTH;
+            self.state.unknown_indexes = self.state.unknown_indexes.map(|(first, end)| (first - step, end - step));
+        }
     }
 
     /// Notes that the client may hold any identifier, and would drop a message with that.
@@ -100,6 +107,7 @@ impl<Output> Exchanges<Output> {
         self.allocator.release = Release::Read;
         let remaining = self.state.unknown_indexes.map(|(_, end)| (last + 1, end));
         self.state.unknown_indexes = remaining.filter(|(first, end)| first < end);
+        self.move_start();
         self.record_change();
     }
 

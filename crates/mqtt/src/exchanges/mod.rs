@@ -409,6 +409,21 @@ mod tests {
     }
 
     #[test]
+    fn repeated_identifier_is_not_used_again_after_a_possible_restore() {
+        let mut exchanges = Exchanges::<()>::new(true);
+        let repeated_id = exchanges.open_delivery(5, 1, 0);
+        let (_, stored) = exchanges.poll_save(false).unwrap();
+        exchanges.load_state(&stored, |_| true).unwrap();
+        exchanges.distrust_exchanges(false);
+        exchanges.start_identifiers();
+        let released_ids = exchanges.release_unknown_ids();
+        assert_eq!(exchanges.resume_delivery(5, 1), Some(repeated_id));
+        exchanges.receive_delivery(repeated_id);
+        released_ids.iter().chain([&repeated_id]).for_each(|&id| _ = exchanges.complete_delivery(id));
+        assert_eq!(exchanges.open_delivery(5, 2, 0), released_ids[0]);
+    }
+
+    #[test]
     fn publication_without_dup_flag_is_new_only_after_a_possible_restore() {
         let mut exchanges = Exchanges::<()>::new(true);
         let keys = [1, 2].map(|key| exchanges.open_publication(NonZeroU16::MIN, key, false));

@@ -1051,3 +1051,20 @@ fn delayed_yielding_claim_erases_no_later_session() -> TestResult {
     assert_eq!(connect(&mut simulation, EDGES[0], create_options("phone"))?.1, 1);
     Ok(())
 }
+
+#[test]
+fn open_delivery_that_a_rollback_has_undone_keeps_no_room_in_the_window() -> TestResult {
+    let mut simulation = start_with_group(|_| {})?;
+    let first = connect_subscriber(&mut simulation, EDGES[0], create_options("phone"))?;
+    disconnect(&mut simulation, first, true)?;
+    apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::CutPower))?;
+    apply_faults(&mut simulation, STORAGE_PEERS.map(Fault::Start))?;
+    simulation.advance_time(SECOND * 15)?;
+
+    let options = ConnectOptions { is_paused: true, ..create_options("phone") };
+    let (second, _) = connect(&mut simulation, EDGES[1], options)?;
+    let hash = get_group().get_hash();
+    let open_groups = vec![listcast_edge::OpenGroup { hash, last_sequence: 1000, delivery_count: 1 }];
+    simulation.send_device_command(second, DeviceCommand::StartDeliveries { open_groups, max_held_count: 1 });
+    wait_for_event(&mut simulation, second, |event| (*event == DeviceEvent::RepetitionsEnded(hash)).then_some(()))
+}
