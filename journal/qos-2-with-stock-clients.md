@@ -53,3 +53,8 @@ A second restore can choose the identifier that the client holds from the first,
 ## A change of a filter's options
 
 Storing the sequences that were sent at QoS 1 needs up to 1,024 entries, and the state is at its size limit. One range per group fails if two filters of a group differ in QoS. Ending the old filter needs no new format, and is what a broker with queues does.
+
+## Cost
+
+One node delivered 3,000 messages to ten sessions at QoS 2. Its CPU time per delivery was 49, 52 and 49 µs before, and 53, 62 and 60 µs after (measured alternately, on an overloaded machine).
+The later build also has the other fixes of that hour, and the runs do not separate them. A delivery takes the same commits and packets as before.
