@@ -14,3 +14,10 @@ The edge claims the ID that a new session would have, and the shard tells it to 
 A session of 0.5.0 behind a prefix keeps its ID until it ends, and pays one more attempt per CONNECT. The next one has the new ID, so an idempotency key from before does not match. A revocation of the old ID still refuses it.
 
 **The limit.** Each shard counts the sessions of each account, and refuses the 1,025th. A count across the shards would put a second shard into every first CONNECT. The groups of subscriptions are bounded by those sessions. A group with a retained message records no creator, and its count would not bound the bytes, so the namespace's quota limits those.
+
+**Measured,** together with all other changes of MQTT since f4e3528c, by `bench/mqtt/run listcast` with 6,000 devices. The runs alternated, on a machine with a load of over 100, so their latencies say nothing. The difference was not profiled.
+
+| | Deliveries per CPU-second | KiB per device |
+|---|---|---|
+| Before | 17,668, 18,610, 18,773 | 10.0 to 10.3 |
+| After | 16,547, 17,075, 17,231 | 10.6 |
