@@ -74,7 +74,6 @@ fn catch_by_seeds(
 
 /// Returns the table cells that name `script`, if it catches `mutant`.
 fn catch_by_script(scratch: &Scratch, mutant: &Mutant, script: &str) -> Result<Option<String>> {
-    ensure!(scratch.run_script(mutant.get_test_target(), script)?, "{script} fails without any bug");
     let has_passed = scratch.run_with_mutant(mutant, || scratch.run_script(mutant.get_test_target(), script))?;
     Ok((!has_passed).then(|| format!("`{script}` | script")))
 }
@@ -89,6 +88,9 @@ fn main() -> Result<ExitCode> {
     mutants.retain(|mutant| names.is_empty() || names.contains(&mutant.name));
     let scratch = Scratch::synchronize(thread_count, profile)?;
     let original = scratch.build_original()?;
+    for (mutant, script) in mutants.iter().filter_map(|mutant| Some((mutant, mutant.script.as_ref()?))) {
+        ensure!(scratch.run_script(mutant.get_test_target(), script)?, "{script} fails without any bug");
+    }
     let mut exit_code = ExitCode::SUCCESS;
     println!("| Bug | Checker | Seeds |\n|---|---|---|");
     for mutant in &mutants {

@@ -166,6 +166,12 @@ impl Simulation {
         client.detach_link(&mut recorder, false);
     }
 
+    /// Makes `client` close its socket and lose its state, although it will resume its session.
+    pub fn restart_mqtt_client(&mut self, client: ClientNumber) {
+        self.close_mqtt_client(client);
+        self.mqtt.clients.remove(&client);
+    }
+
     /// See [`MqttHistory::is_cluster_stable`].
     pub fn set_cluster_stable(&mut self, is_cluster_stable: bool) {
         self.history.mqtt.is_cluster_stable = is_cluster_stable;

@@ -23,6 +23,7 @@ use super::{
 use crate::check::{Promise, Violation, check_mqtt_progress};
 use crate::configuration::choose_value;
 use crate::convergence::CONVERGENCE_TIMEOUT;
+use crate::features::FeatureCall;
 use crate::{FaultKind, Random, RunConfiguration, Simulation, draw_duration};
 
 const CLIENT_COUNT: usize = 6;
@@ -372,6 +373,24 @@ impl Simulation {
         })
     }
 
+    /// A client of MQTT 3.1.1 whose own backlog fills [`LIMITED_GROUP`] would be closed before each of its acks.
+    fn lift_group_limit(&mut self) {
+        let is_update = |call: &&FeatureCall| matches!(call.request.operation, Operation::Update(_));
+        let (mut updates, now) = (self.history.devices.calls.iter().rev().filter(is_update), self.cluster.now);
+        let Some(last) = updates.next() else { return };
+        let is_settled = |call: &FeatureCall| {
+            call.get_response().is_some_and(|(end, _)| end < last.start)
+                || call.start.time + 2 * call.request.timeout < last.start.time
+        };
+        let is_lifted = last.request.operation == create_limit_update(None)
+            && last.get_response().is_some()
+            && updates.all(is_settled);
+        if !is_lifted && last.start.time + PROGRESS_CHECK_INTERVAL < now {
+            let peer = self.draw_edge();
+            self.start_device_group_call(peer, parse_name(LIMITED_GROUP), create_limit_update(None));
+        }
+    }
+
     fn draw_operator_call(&mut self, workload: &mut Workload) {
         let (peer, set_up_call) = (self.draw_edge(), (!workload.has_groups).then(|| self.find_set_up_call()).flatten());
         let random = &mut self.mqtt.random;
@@ -425,6 +444,9 @@ impl Simulation {
                 true => self.draw_client_action(&mut workload, client),
                 false => {}
             }
+        }
+        if is_due && workload.is_stopped {
+            self.lift_group_limit();
         }
         self.mqtt.workload = Some(workload);
     }
@@ -508,17 +530,6 @@ impl Simulation {
         if self.mqtt.workload.is_none() {
             return Ok(());
         }
-        // A client of MQTT 3.1.1 whose own backlog fills the group would be closed before each of its acks.
-        let peer = self.cluster.list_current_peers()[0];
-        self.wait_for_clients(|simulation| {
-            let result =
-                simulation.complete_device_group_call(peer, parse_name(LIMITED_GROUP), create_limit_update(None))?;
-            Ok(if let Some(Ok(_)) = result {
-                Ok(())
-            } else {
-                Promise::Progress.fail(format!("an update got {result:?}"))
-            })
-        })?;
         self.wait_until_mqtt_clients_are_served()?;
         self.mqtt.workload = None;
         self.wait_for_clients(Self::check_sessions_ended)?;

@@ -7,7 +7,9 @@ use listcast_group::Operation;
 use listcast_sim::check::Violation;
 use listcast_sim::history::PeerNumber;
 use listcast_sim::mqtt::packets::{create_publish, create_subscribe, create_unsubscribe, format_payload};
-use listcast_sim::mqtt::{ClientNumber, ConnectionNumber, GAP_TOPIC, GROUPS, MqttOptions, PERMANENT_GROUP, Pace};
+use listcast_sim::mqtt::{
+    ClientNumber, ConnectionNumber, GAP_TOPIC, GROUPS, MqttItem, MqttOptions, PERMANENT_GROUP, Pace,
+};
 use listcast_sim::{RunConfiguration, Simulation};
 use rmqtt_codec::types::Publish;
 use rmqtt_codec::v5::{Connect, Disconnect, LastWill, Packet, PublishProperties, QoS, SubscriptionOptions};
@@ -296,4 +298,169 @@ fn lost_membership_of_the_gap_topic_is_renewed_without_a_notice() -> TestResult 
     check_promises(&mut simulation)?;
     assert_eq!(list_topics(&simulation, connection), [GAP_TOPIC]);
     Ok(())
+}
+
+fn count_processed(simulation: &Simulation, client: ClientNumber) -> usize {
+    let history = &simulation.get_history().mqtt;
+    let items = history.items.iter().filter(|(_, number, _)| history.connections[*number].client == client);
+    items.filter(|(.., item)| matches!(item, MqttItem::Processed(_))).count()
+}
+
+/// Makes the client send its next PUBACK, and keep the others for its next connection if `keeps_acks`.
+fn send_next_ack(simulation: &mut Simulation, keeps_acks: bool) -> TestResult {
+    let count = count_processed(simulation, CLIENT);
+    simulation.set_mqtt_pace(CLIENT, Pace { max_ack_count: Some(1), ..NO_ACKS });
+    assert!(simulation.wait_until(SECOND, |next| count_processed(next, CLIENT) > count)?);
+    simulation.set_mqtt_pace(CLIENT, Pace { keeps_acks, ..NO_ACKS });
+    simulation.advance_time(SECOND)
+}
+
+/// Returns a cluster whose client has a filter at `qos` in the last group, and acknowledges nothing.
+fn start_with_subscriber(qos: QoS, options: MqttOptions) -> Result<Simulation, Violation> {
+    let mut simulation = start_with_clients(|_| {})?;
+    connect(&mut simulation, CLIENT, EDGES[0], options)?;
+    subscribe(&mut simulation, CLIENT, &[GAP_TOPIC], QoS::AtLeastOnce)?;
+    subscribe(&mut simulation, CLIENT, &[GROUPS[3]], qos)?;
+    simulation.set_mqtt_pace(CLIENT, NO_ACKS);
+    Ok(simulation)
+}
+
+#[test]
+fn late_puback_acknowledges_no_other_message() -> TestResult {
+    let mut simulation = start_with_subscriber(QoS::AtLeastOnce, create_options())?;
+    publish(&mut simulation, GROUPS[3], QoS::AtLeastOnce, (2, 0))?;
+    send_next_ack(&mut simulation, true)?;
+    connect(&mut simulation, CLIENT, EDGES[1], create_options())?;
+    publish(&mut simulation, GROUPS[3], QoS::AtLeastOnce, (1, 0))?;
+    send_next_ack(&mut simulation, false)?;
+    send_next_ack(&mut simulation, false)?;
+    connect(&mut simulation, CLIENT, EDGES[0], create_options())?;
+    check_promises(&mut simulation)
+}
+
+#[test]
+fn started_delivery_is_repeated_after_its_expiry() -> TestResult {
+    let mut simulation = start_with_subscriber(QoS::ExactlyOnce, create_options())?;
+    let properties = Some(PublishProperties { message_expiry_interval: 2.try_into().ok(), ..<_>::default() });
+    let publish = Publish { properties, ..create_publish(GROUPS[3], QoS::ExactlyOnce, 1, 0) };
+    simulation.send_mqtt_packet(PUBLISHER, Packet::Publish(publish.into()));
+    simulation.advance_time(SECOND * 4)?;
+    let connection = connect(&mut simulation, CLIENT, EDGES[1], create_options())?;
+    check_promises(&mut simulation)?;
+    assert_eq!(list_topics(&simulation, connection), [GROUPS[3]]);
+    Ok(())
+}
+
+#[test]
+fn open_identifier_of_an_earlier_process_blocks_no_publication() -> TestResult {
+    let (mut simulation, options) =
+        (start_with_clients(|_| {})?, MqttOptions { is_version_3: true, ..create_options() });
+    connect(&mut simulation, CLIENT, EDGES[0], options.clone())?;
+    subscribe(&mut simulation, CLIENT, &[GAP_TOPIC], QoS::AtLeastOnce)?;
+    simulation.block_mqtt_output(CLIENT);
+    send_publications(&mut simulation, CLIENT, PERMANENT_GROUP, QoS::ExactlyOnce, (1, 0));
+    simulation.advance_time(SECOND)?;
+    // The client breaks the standard, which costs it one connection.
+    simulation.set_cluster_stable(false);
+    simulation.restart_mqtt_client(CLIENT);
+    connect(&mut simulation, CLIENT, EDGES[0], options.clone())?;
+    send_publications(&mut simulation, CLIENT, PERMANENT_GROUP, QoS::ExactlyOnce, (1, 0));
+    simulation.advance_time(SECOND)?;
+    connect(&mut simulation, CLIENT, EDGES[0], options)?;
+    check_promises(&mut simulation)
+}
+
+#[test]
+fn open_deliveries_of_two_lost_connections_end_no_session() -> TestResult {
+    let mut options = create_options();
+    options.connect.receive_max = NonZeroU16::new(1024);
+    let mut simulation = start_with_subscriber(QoS::ExactlyOnce, options.clone())?;
+    publish(&mut simulation, GROUPS[3], QoS::ExactlyOnce, (2100, 0))?;
+    simulation.block_mqtt_output(CLIENT);
+    simulation.set_mqtt_pace(CLIENT, Pace::default());
+    simulation.advance_time(SECOND)?;
+    simulation.set_mqtt_pace(CLIENT, NO_ACKS);
+    for edge in EDGES {
+        connect(&mut simulation, CLIENT, edge, options.clone())?;
+        simulation.advance_time(SECOND * 2)?;
+    }
+    check_promises(&mut simulation)
+}
+
+/// Restores the storage peers to their state before `act`. The checker has no model of that.
+fn undo_actions(simulation: &mut Simulation, act: impl FnOnce(&mut Simulation) -> TestResult) -> TestResult {
+    simulation.advance_time(SECOND * 2)?;
+    let images = Vec::from_iter(STORAGE_PEERS.map(|peer| simulation.copy_image(peer)));
+    act(simulation)?;
+    [OBSERVER, CLIENT, PUBLISHER].into_iter().for_each(|client| simulation.close_mqtt_client(client));
+    simulation.advance_time(SECOND)?;
+    STORAGE_PEERS.zip(&images).try_for_each(|(peer, image)| simulation.restore_image(peer, image))?;
+    simulation.heal_faults()?;
+    simulation.recover_cluster(0)?;
+    simulation.wait_until_healthy()
+}
+
+#[test]
+fn restored_session_gets_a_notice_or_ends() -> TestResult {
+    let mut simulation = start_with_subscriber(QoS::AtLeastOnce, create_options())?;
+    undo_actions(&mut simulation, |simulation| subscribe(simulation, CLIENT, &[GROUPS[2]], QoS::AtLeastOnce))?;
+    let connections =
+        [CLIENT, OBSERVER].map(|client| connect(&mut simulation, client, EDGES[0], create_options()).unwrap());
+    simulation.advance_time(SECOND)?;
+    let is_present = |connection| {
+        let mut packets = simulation.get_history().mqtt.iter_received(connection);
+        packets.any(|packet| matches!(packet, Packet::ConnectAck(answer) if answer.session_present))
+    };
+    assert_eq!(
+        (connections.map(is_present), list_topics(&simulation, connections[0])),
+        ([true, false], vec![GAP_TOPIC])
+    );
+    Ok(())
+}
+
+#[test]
+fn identifier_from_before_a_restore_hides_no_new_message() -> TestResult {
+    let mut simulation = start_with_subscriber(QoS::ExactlyOnce, create_options())?;
+    undo_actions(&mut simulation, |simulation| publish(simulation, GROUPS[3], QoS::ExactlyOnce, (1, 0)))?;
+    simulation.set_mqtt_pace(CLIENT, Pace::default());
+    connect(&mut simulation, CLIENT, EDGES[0], create_options())?;
+    connect(&mut simulation, PUBLISHER, EDGES[1], create_options())?;
+    simulation.advance_time(SECOND * 2)?;
+    let count = count_processed(&simulation, CLIENT);
+    publish(&mut simulation, GROUPS[3], QoS::ExactlyOnce, (1, 0))?;
+    simulation.advance_time(SECOND * 2)?;
+    assert_eq!(count_processed(&simulation, CLIENT), count + 1);
+    Ok(())
+}
+
+#[test]
+fn abandoned_connection_at_a_stalled_node_displaces_no_later_one() -> TestResult {
+    let mut simulation = start_with_clients(|_| {})?;
+    simulation.stall_mqtt_server(EDGES[0], SECOND * 2);
+    send_and_close(&mut simulation, EDGES[0], Packet::Disconnect(Disconnect::default()));
+    connect(&mut simulation, CLIENT, EDGES[1], create_options())?;
+    check_promises(&mut simulation)
+}
+
+#[test]
+fn closed_connection_displaces_no_recent_one_of_the_same_node() -> TestResult {
+    let mut simulation = start_with_clients(|_| {})?;
+    // The node's threads can take the two connections in either order.
+    let connection = connect(&mut simulation, CLIENT, EDGES[0], create_options())?;
+    simulation.detach_mqtt_connection(CLIENT);
+    send_and_close(&mut simulation, EDGES[0], Packet::Disconnect(Disconnect::default()));
+    simulation.advance_time(SECOND * 2)?;
+    let mut items = simulation.get_history().mqtt.items.iter().filter(|(_, number, _)| *number == connection);
+    assert!(!items.any(|(.., item)| matches!(item, MqttItem::Event(listcast_edge::DeviceEvent::Closed(_)))));
+    Ok(())
+}
+
+#[test]
+fn keep_alive_pauses_while_requests_wait_for_the_cluster() -> TestResult {
+    let (mut simulation, mut options) = (start_with_clients(|_| {})?, create_options());
+    options.connect.keep_alive = 1;
+    connect(&mut simulation, CLIENT, EDGES[0], options)?;
+    simulation.stall_mqtt_group(GROUPS[3], SECOND * 4);
+    send_publications(&mut simulation, CLIENT, GROUPS[3], QoS::AtMostOnce, (300, 0));
+    check_promises(&mut simulation)
 }
