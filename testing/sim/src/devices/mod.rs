@@ -39,8 +39,6 @@ pub struct DeviceHistory {
     pub items: Vec<(Stamp, ConnectionNumber, Item)>,
     /// The calls of peers, which act as operators.
     pub calls: Vec<FeatureCall>,
-    /// Whether a disk may have been full, so that any send can be refused.
-    pub may_refuse_sends: bool,
     /// The connections that have started under protocol version 5, which stores no filter that has ended.
     pub version_5_connections: Vec<ConnectionNumber>,
 }

@@ -59,6 +59,8 @@ pub struct MqttHistory {
     pub items: Vec<(Stamp, ConnectionNumber, MqttItem)>,
     /// Whether the run has no fault of the cluster, so that the promises with a time limit apply.
     pub is_cluster_stable: bool,
+    /// Whether a disk may have been full, so that any send can be refused.
+    pub may_refuse_sends: bool,
     /// The last time at which a connection has started under protocol version 5.
     pub last_version_5_stamp: Option<Stamp>,
 }

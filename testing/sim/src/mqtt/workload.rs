@@ -130,7 +130,7 @@ impl Simulation {
     pub(crate) fn start_mqtt_workload(&mut self) {
         let RunConfiguration { has_devices: true, fault_kinds, .. } = &self.cluster.configuration else { return };
         self.history.mqtt.is_cluster_stable = fault_kinds.is_empty();
-        self.history.devices.may_refuse_sends =
+        self.history.mqtt.may_refuse_sends =
             fault_kinds.contains(&FaultKind::DegradedDisk) || fault_kinds.contains(&FaultKind::UnequalDisks);
         let actors = (0..CLIENT_COUNT).map(|client| Actor::new(client, &mut self.mqtt.random)).collect();
         let workload =

@@ -39,8 +39,6 @@ pub struct Log<'a> {
     indexes: BTreeMap<Content<'a>, usize>,
     /// The index of each message whose sequence is known.
     saved: BTreeMap<(&'a GroupName, Sequence), usize>,
-    /// The index of the copy for each further sequence of a message. See [`Self::may_be_saved_again`].
-    copies: BTreeMap<(usize, Sequence), usize>,
 }
 
 fn get_content(publication: &Publication) -> Content<'_> {
@@ -50,8 +48,8 @@ fn get_content(publication: &Publication) -> Content<'_> {
 impl<'a> Log<'a> {
     pub fn new(full_history: &'a History) -> Result<Self, Violation> {
         let history = &full_history.devices;
-        let (sends, indexes, saved, copies) = Default::default();
-        let mut log = Self { history, sends, indexes, saved, copies };
+        let (sends, indexes, saved) = Default::default();
+        let mut log = Self { history, sends, indexes, saved };
         for call in history.calls.iter().filter(|_| !history.connections.is_empty()) {
             let Operation::Send { payload, .. } = &call.request.operation else { continue };
             let index =
@@ -144,35 +142,11 @@ impl<'a> Log<'a> {
         self.sends[index].open_attempt_count -= usize::from(result == Err(Outcome::Refused));
         let Ok(sequence) = result else { return Ok(()) };
         self.record_sequence(index, sequence)?;
-        let index = self.saved[&(self.sends[index].group, sequence)];
         self.sends[index].end.get_or_insert(stamp);
         Ok(())
     }
 
-    /// Returns whether `send` was repeated, and a deletion and then a purge may have followed its start and dropped its key.
-    fn may_be_saved_again(&self, send: &Send) -> bool {
-        let find_first_start = |operation: Operation, after: Stamp| {
-            let calls = self.history.calls.iter().filter(|call| {
-                (&call.request.group, &call.request.operation) == (send.group, &operation)
-                    && call.end.as_ref().is_none_or(|(end, result)| match result {
-                        Ok(_) => after < *end,
-                        Err(error) => error.outcome != Outcome::Refused,
-                    })
-            });
-            calls.map(|call| call.start.max(after)).min()
-        };
-        let deletion_start = find_first_start(Operation::Delete, send.start);
-        send.start < send.last_start
-            && deletion_start.and_then(|start| find_first_start(Operation::Purge, start)).is_some()
-    }
-
-    fn record_sequence(&mut self, mut index: usize, sequence: Sequence) -> Result<(), Violation> {
-        let send = &self.sends[index];
-        if send.sequence.is_some_and(|first| first != sequence) && self.may_be_saved_again(send) {
-            let copy = Send { end: None, sequence: None, ..send.clone() };
-            index = *self.copies.entry((index, sequence)).or_insert(self.sends.len());
-            self.sends.extend((index == self.sends.len()).then_some(copy));
-        }
+    fn record_sequence(&mut self, index: usize, sequence: Sequence) -> Result<(), Violation> {
         let send = &mut self.sends[index];
         let other = *self.saved.entry((send.group, sequence)).or_insert(index);
         if *send.sequence.get_or_insert(sequence) != sequence || other != index {
@@ -241,17 +215,6 @@ impl<'a> Log<'a> {
         matches!(items.find(is_decisive), Some(Item::Event(DeviceEvent::Connected { .. })))
     }
 
-    /// Returns whether the ended connection has a will that nothing can have cancelled, and that nobody has seen.
-    pub fn is_will_missing(&self, number: ConnectionNumber) -> bool {
-        self.history.connections[number].1.will.as_ref().is_some_and(|will| {
-            self.sends[self.indexes[&get_content(&will.publication)]].sequence.is_none()
-                && will.delay.is_zero()
-                && !self.history.may_refuse_sends
-                && self.is_established(number)
-                && self.find_disconnection(number).is_none_or(|(discards_will, _)| !discards_will)
-        })
-    }
-
     /// Returns the messages of `group` from `first` to `last` whose sequences are known.
     pub fn iter_saved(
         &self,
@@ -283,7 +246,7 @@ impl<'a> Log<'a> {
                 && !second.is_will;
         }
         // The repetition of a message whose refusal was lost follows the messages that were pipelined behind it.
-        let may_be_refused = self.history.may_refuse_sends || first.group.as_str() != PERMANENT_GROUP;
+        let may_be_refused = first.group.as_str() != PERMANENT_GROUP;
         second.start > if may_be_refused { first.last_start } else { first.start }
     }
 

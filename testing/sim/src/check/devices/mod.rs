@@ -5,11 +5,10 @@ mod sessions;
 
 use std::collections::BTreeMap;
 
-use listcast_edge::DeviceEvent;
 use listcast_group::GroupName;
 
-use super::{Promise, Violation};
-use crate::devices::{ConnectionNumber, Item};
+use super::Violation;
+use crate::devices::ConnectionNumber;
 use crate::history::History;
 use log::Log;
 use sessions::Session;
@@ -42,7 +41,7 @@ pub(super) fn check_devices(history: &History) -> Result<(), Violation> {
     replay_sessions(history, &log).map(drop)
 }
 
-/// Checks that the open `connections` have all their answers and messages, and that the wills which are due are saved.
+/// Checks that the open `connections` have all their answers and messages.
 pub fn check_device_progress(history: &History, connections: &[ConnectionNumber]) -> Result<(), Violation> {
     let log = Log::new(history)?;
     let mut sessions = replay_sessions(history, &log)?;
@@ -50,17 +49,5 @@ pub fn check_device_progress(history: &History, connections: &[ConnectionNumber]
         let name = &history.devices.connections[number].1.session;
         sessions.get_mut(name).map_or(Ok(()), |session| session.check_complete(number))?;
     }
-    // Only the observer, which never unsubscribes, is sure to see a will.
-    let is_observed = |(_, number, item): &&(_, ConnectionNumber, Item)| {
-        matches!(item, Item::Event(DeviceEvent::Subscribed(_, Ok(_))))
-            && history.devices.connections[*number].1.session.as_str() == "session-0"
-    };
-    let observed_stamp = history.devices.items.iter().find(is_observed).map(|(stamp, ..)| *stamp);
-    let ended = history.devices.connections.iter().enumerate().filter(|(number, (start, _))| {
-        observed_stamp.is_some_and(|stamp| stamp < *start) && !connections.contains(number)
-    });
-    match ended.map(|(number, _)| number).find(|&number| log.is_will_missing(number)) {
-        Some(number) => Promise::WillsAreSent.fail(format!("the will of connection {number} is not saved")),
-        None => Ok(()),
-    }
+    Ok(())
 }

@@ -123,7 +123,7 @@ fn check_end(log: &Log, number: ConnectionNumber, summary: &Summary) -> Result<(
     let is_explained = match summary.end_code.map(DisconnectReasonCode::try_from) {
         Some(Ok(DisconnectReasonCode::AdministrativeAction)) => summary.has_notice,
         Some(Ok(DisconnectReasonCode::QuotaExceeded)) => {
-            summary.has_fatal_publication || log.history.devices.may_refuse_sends
+            summary.has_fatal_publication || log.history.mqtt.may_refuse_sends
         }
         Some(Ok(
             DisconnectReasonCode::ServerBusy

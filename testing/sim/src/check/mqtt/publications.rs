@@ -40,7 +40,7 @@ fn check_answer(
     }
     let has_cause = match code {
         PublishAckReason::NoMatchingSubscribers => is_temporary(group),
-        PublishAckReason::QuotaExceeded => group == LIMITED_GROUP || log.history.devices.may_refuse_sends,
+        PublishAckReason::QuotaExceeded => group == LIMITED_GROUP || log.history.mqtt.may_refuse_sends,
         _ => false,
     };
     require(has_cause, Promise::CallsEnd, describe_answer)?;
@@ -75,7 +75,7 @@ fn check_answers(log: &Log, is_complete: bool) -> Result<(), Violation> {
         // The connection closes at a publication that it cannot answer, and may still answer later ones of other groups.
         let index = queue.iter().position(|(id, _)| *id == packet_id);
         let index = index.filter(|&index| {
-            index == 0 || log.connections[number].has_fatal_publication || log.history.devices.may_refuse_sends
+            index == 0 || log.connections[number].has_fatal_publication || log.history.mqtt.may_refuse_sends
         });
         match (index.and_then(|index| queue.remove(index)), code) {
             (Some((_, Packet::Publish(publish))), Some(code)) => {
@@ -111,7 +111,7 @@ fn must_follow(log: &Log, later: &Message, earlier: &Message) -> bool {
     }
     // The repetition of a message whose refusal was lost follows the messages that were pipelined behind it.
     let group = earlier.get_group();
-    let may_be_refused = group == LIMITED_GROUP || log.history.devices.may_refuse_sends;
+    let may_be_refused = group == LIMITED_GROUP || log.history.mqtt.may_refuse_sends;
     let is_refusal_fatal = !first_summary.connection.is_version_5 && !log.has_version_5_rules(earlier.start);
     let may_be_passed = is_temporary(group) || (may_be_refused && !is_refusal_fatal);
     later.start > if may_be_passed { earlier.last_start } else { earlier.start } && !log.has_known_issue_1556(first)

@@ -84,7 +84,7 @@ impl<'a> Session<'a> {
             let filter = &self.filters.list[index];
             let is_denied = self.log.connections[number].connection.denied_group == Some(get_group(filter.text));
             let is_expected =
-                if code < 0x80 { !is_denied } else { is_denied || self.log.history.devices.may_refuse_sends };
+                if code < 0x80 { !is_denied } else { is_denied || self.log.history.mqtt.may_refuse_sends };
             require(is_expected, Promise::CallsEnd, || format!("{filter:?} has the code {code:#x}"))?;
             let is_repeated = self.filters.list[index + 1..].iter().any(|later| later.text == filter.text);
             self.stream.value_filters.extend((code < 0x80 && filter.needs_values && !is_repeated).then_some(index));

@@ -78,9 +78,8 @@ pub fn check_wills(log: &Log, is_complete: bool) -> Result<(), Violation> {
     for will in log.messages.values().filter(|message| message.is_will) {
         let Some(number) = will.connection else { continue };
         check_saved_will(log, number, will)?;
-        let is_visible = is_complete
-            && observed_stamp.is_some_and(|stamp| stamp < will.start)
-            && !log.history.devices.may_refuse_sends;
+        let is_visible =
+            is_complete && observed_stamp.is_some_and(|stamp| stamp < will.start) && !log.history.mqtt.may_refuse_sends;
         let is_missing = will.sequences.is_empty() && is_visible && is_will_due(log, number);
         require(!is_missing, Promise::WillsAreSent, || format!("the will of MQTT connection {number} is not saved"))?;
     }
