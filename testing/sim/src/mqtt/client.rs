@@ -26,6 +26,8 @@ pub struct Pace {
     pub max_ack_count: Option<usize>,
     /// Whether it sends no ack while a SUBSCRIBE or an UNSUBSCRIBE is unanswered, like a handler that waits for that.
     pub is_blocking: bool,
+    /// Whether it sends no PUBACK, but its acks at QoS 2, like a library with manual acks.
+    pub withholds_pubacks: bool,
     /// Whether the next connection gets the PUBACKs that this one has not.
     pub keeps_acks: bool,
 }
@@ -63,7 +65,7 @@ pub(super) struct ModelClient {
     /// The identifiers of the deliveries at QoS 2 that have had no PUBREL.
     held_ids: BTreeSet<NonZeroU16>,
     /// The acks that are due, each with its connection, and the stamp of its PUBLISH at QoS 1.
-    acks: VecDeque<(ConnectionNumber, Packet, Option<Stamp>)>,
+    acks: Vec<(ConnectionNumber, Packet, Option<Stamp>)>,
 }
 
 impl ModelClient {
@@ -184,7 +186,8 @@ impl ModelClient {
         }
         let max_ack_count = if self.is_blocked() { 0 } else { self.pace.max_ack_count.unwrap_or(usize::MAX) };
         if let Some(link) = self.link.as_mut().filter(|link| link.is_accepted && !link.is_disconnected) {
-            for (_, packet, stamp) in self.acks.drain(..max_ack_count.min(self.acks.len())) {
+            let is_due = |ack: &mut (_, _, Option<Stamp>)| ack.2.is_none() || !self.pace.withholds_pubacks;
+            for (_, packet, stamp) in self.acks.extract_if(.., is_due).take(max_ack_count) {
                 stamp.into_iter().for_each(|stamp| _ = recorder.record_item(link.number, MqttItem::Processed(stamp)));
                 link.send_packet(recorder, packet);
             }
@@ -213,7 +216,7 @@ impl ModelClient {
             }
             Packet::Publish(publish) => match (publish.qos, publish.packet_id) {
                 (QoS::AtLeastOnce, Some(packet_id)) => {
-                    self.acks.push_back((
+                    self.acks.push((
                         number,
                         Packet::PublishAck(PublishAck { packet_id, ..<_>::default() }),
                         Some(stamp),
@@ -223,21 +226,13 @@ impl ModelClient {
                     if self.held_ids.insert(packet_id) {
                         recorder.record_item(number, MqttItem::Processed(stamp));
                     }
-                    self.acks.push_back((
-                        number,
-                        Packet::PublishReceived(PublishAck { packet_id, ..<_>::default() }),
-                        None,
-                    ));
+                    self.acks.push((number, Packet::PublishReceived(PublishAck { packet_id, ..<_>::default() }), None));
                 }
                 _ => _ = recorder.record_item(number, MqttItem::Processed(stamp)),
             },
             &Packet::PublishRelease(PublishAck2 { packet_id, .. }) => {
                 self.held_ids.remove(&packet_id);
-                self.acks.push_back((
-                    number,
-                    Packet::PublishComplete(PublishAck2 { packet_id, ..<_>::default() }),
-                    None,
-                ));
+                self.acks.push((number, Packet::PublishComplete(PublishAck2 { packet_id, ..<_>::default() }), None));
             }
             &Packet::PublishReceived(PublishAck { packet_id, reason_code, .. }) if (reason_code as u8) < 0x80 => {
                 let packet = Packet::PublishRelease(PublishAck2 { packet_id, ..<_>::default() });

@@ -325,6 +325,7 @@ impl Simulation {
                     max_ack_count: choose_value(random, &[None, None, Some(0), Some(1)]),
                     // Before protocol version 6, a subscribe can wait for an ack.
                     is_blocking: random.random_bool(0.3) && self.cluster.configuration.initial_version >= 6,
+                    withholds_pubacks: random.random_bool(0.15),
                     keeps_acks: random.random(),
                 };
                 self.set_mqtt_pace(client, pace);

@@ -21,7 +21,13 @@ const EDGES: [PeerNumber; 2] = [7, 8];
 const OBSERVER: ClientNumber = 0;
 const CLIENT: ClientNumber = 1;
 const PUBLISHER: ClientNumber = 2;
-const NO_ACKS: Pace = Pace { max_read_bytes: None, max_ack_count: Some(0), is_blocking: false, keeps_acks: false };
+const NO_ACKS: Pace = Pace {
+    max_read_bytes: None,
+    max_ack_count: Some(0),
+    is_blocking: false,
+    withholds_pubacks: false,
+    keeps_acks: false,
+};
 
 fn create_options() -> MqttOptions {
     let connect = Connect { session_expiry_interval_secs: 100_000, ..Connect::default() };
@@ -462,5 +468,16 @@ fn keep_alive_pauses_while_requests_wait_for_the_cluster() -> TestResult {
     connect(&mut simulation, CLIENT, EDGES[0], options)?;
     simulation.stall_mqtt_group(GROUPS[3], SECOND * 4);
     send_publications(&mut simulation, CLIENT, GROUPS[3], QoS::AtMostOnce, (300, 0));
+    check_promises(&mut simulation)
+}
+
+#[test]
+fn unacknowledged_message_survives_a_higher_qos() -> TestResult {
+    let mut simulation = start_with_subscriber(QoS::AtLeastOnce, create_options())?;
+    simulation.set_mqtt_pace(CLIENT, Pace { withholds_pubacks: true, ..Pace::default() });
+    publish(&mut simulation, GROUPS[3], QoS::ExactlyOnce, (1, 0))?;
+    subscribe(&mut simulation, CLIENT, &[GROUPS[3]], QoS::ExactlyOnce)?;
+    publish(&mut simulation, GROUPS[3], QoS::ExactlyOnce, (1, 0))?;
+    connect(&mut simulation, CLIENT, EDGES[1], create_options())?;
     check_promises(&mut simulation)
 }

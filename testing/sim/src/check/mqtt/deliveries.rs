@@ -234,7 +234,11 @@ impl<'a> Session<'a> {
     ) -> Result<(), Violation> {
         let MqttConnection { connect, denied_group, .. } = self.log.connections[number].connection;
         let is_new_id = publish.packet_id.is_none_or(|id| self.stream.open_ids.insert(id));
-        let is_in_window = connect.receive_max.is_none_or(|count| self.stream.open_ids.len() <= count.get().into());
+        // A client may also count the identifiers that it holds from earlier connections.
+        let inherited_count = self.inbox.held_ids.keys().filter(|id| !self.stream.open_ids.contains(id)).count();
+        let open_count = self.stream.open_ids.len() + inherited_count;
+        let is_in_window =
+            publish.packet_id.is_none() || connect.receive_max.is_none_or(|count| open_count <= count.get().into());
         require(is_new_id && is_in_window, Promise::NoDuplicates, || {
             "its identifier is open, or exceeds the Receive Maximum".into()
         })?;
