@@ -213,6 +213,9 @@ impl<'a> Session<'a> {
     /// Returns the save that `publish` delivers, and whether that is a retained value.
     fn identify_publish(&mut self, publish: &Publish) -> Option<(Save<'a>, bool)> {
         let position = find_property(publish, "position").and_then(|text| text.parse().ok());
+        let later_values = Vec::from_iter(self.stream.edge_deliveries.iter().filter_map(|&(group, delivery)| {
+            if let Delivery::Value(value, _) = delivery { Some((group, value.sequence)) } else { None }
+        }));
         std::iter::from_fn(|| self.stream.edge_deliveries.pop_front()).find_map(|(group, delivery)| {
             let (Delivery::Message(message, _) | Delivery::Value(message, _)) = delivery else { return None };
             let (save, is_value) =
@@ -222,7 +225,13 @@ impl<'a> Session<'a> {
                     Some(number) == find_edge_number(&message.payload, &message.headers.properties)
                 })
                 && position.is_none_or(|position: Sequence| position == message.sequence);
-            is_equal.then_some((save, is_value))
+            // The connection drops a message that the client has had at QoS 2, and its retained value may follow.
+            let is_dropped = !is_value
+                && publish.retain
+                && !publish.dup
+                && self.inbox.exactly_once.contains(&(group, save.sequence))
+                && later_values.contains(&(group, save.sequence));
+            (is_equal && !is_dropped).then_some((save, is_value))
         })
     }
 
@@ -232,13 +241,10 @@ impl<'a> Session<'a> {
         number: ConnectionNumber,
         publish: &Publish,
     ) -> Result<(), Violation> {
-        let MqttConnection { connect, denied_group, .. } = self.log.connections[number].connection;
+        let MqttConnection { connect, denied_group, start, .. } = self.log.connections[number].connection;
         let is_new_id = publish.packet_id.is_none_or(|id| self.stream.open_ids.insert(id));
-        // A client may also count the identifiers that it holds from earlier connections.
-        let inherited_count = self.inbox.held_ids.keys().filter(|id| !self.stream.open_ids.contains(id)).count();
-        let open_count = self.stream.open_ids.len() + inherited_count;
-        let is_in_window =
-            publish.packet_id.is_none() || connect.receive_max.is_none_or(|count| open_count <= count.get().into());
+        let max_count = connect.receive_max.map_or(usize::MAX, |count| count.get().into());
+        let is_in_window = self.stream.open_ids.len() <= max_count;
         require(is_new_id && is_in_window, Promise::NoDuplicates, || {
             "its identifier is open, or exceeds the Receive Maximum".into()
         })?;
@@ -254,6 +260,10 @@ impl<'a> Session<'a> {
         if let (QoS::ExactlyOnce, Some(packet_id)) = (publish.qos, publish.packet_id) {
             let held = self.inbox.held_ids.insert(packet_id, (group, sequence, is_value));
             self.inbox.unanswered_ids.extend(held.is_none().then_some(packet_id));
+            // A client may also count the identifiers that it holds from earlier connections.
+            let held_count = self.inbox.held_ids.len();
+            let is_exceeded = held.is_none() && held_count > max_count && !self.log.has_version_5_rules(*start);
+            require(!is_exceeded, Promise::NoDuplicates, || format!("the client holds {held_count} identifiers"))?;
             let is_other = held.is_some_and(|held| held != (group, sequence, is_value));
             require(!is_other, Promise::SavedIsDelivered, || format!("the client holds its identifier for {held:?}"))?;
             let is_repeated = held.is_none() && !is_value && !self.inbox.exactly_once.insert((group, sequence));

@@ -17,6 +17,10 @@ fn is_temporary(group: &str) -> bool {
     ![PERMANENT_GROUP, LIMITED_GROUP].contains(&group)
 }
 
+fn has_key(message: &Message) -> bool {
+    message.qos == QoS::ExactlyOnce || message.has_key
+}
+
 /// Checks the PUBACK or PUBREC that the connection `number` has got at `stamp`.
 fn check_answer(
     log: &Log,
@@ -93,12 +97,13 @@ fn check_answers(log: &Log, is_complete: bool) -> Result<(), Violation> {
 
 fn check_single_save(log: &Log, message: &Message) -> Result<(), Violation> {
     let is_repeated = message.start < message.last_start;
-    let has_key = message.qos == QoS::ExactlyOnce || message.has_key;
     // A purge of a deleted group drops its keys.
     let may_lose_key =
         !log.has_long_retention() || log.iter_calls(message.get_group(), Operation::Purge).next().is_some();
     let may_repeat = is_repeated
-        && (!has_key || may_lose_key || message.connection.is_some_and(|number| log.has_known_issue_1556(number)));
+        && (!has_key(message)
+            || may_lose_key
+            || message.connection.is_some_and(|number| log.has_known_issue_1556(number)));
     require(message.sequences.len() <= 1 || may_repeat, Promise::OneSequence, || format!("{message:?} is saved twice"))
 }
 
@@ -123,7 +128,9 @@ fn check_order(log: &Log, group: &str) -> Result<(), Violation> {
     for save in log.iter_saves(group, 0, u64::MAX) {
         let Save { sequence, message, end } = save;
         let client = message.connection.map(|number| log.connections[number].connection.client);
-        let is_first = message.sequences[0] == sequence;
+        // An attempt without an answer may have been saved earlier, with a sequence that nobody has seen.
+        let may_be_copy = message.open_attempt_count > 0 && message.start < message.last_start && !has_key(message);
+        let is_first = message.sequences[0] == sequence && !may_be_copy;
         let passing = latest_saves.iter().find(|(other_client, other)| {
             end < other.message.start
                 || (is_first && **other_client == client && must_follow(log, other.message, message))
