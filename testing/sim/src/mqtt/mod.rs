@@ -202,13 +202,10 @@ impl Simulation {
     }
 
     /// Stops the MQTT threads of `peer` for `duration`. Its new connections cannot tell that from a pause of the process.
-    /// The edge would continue a claim meanwhile, so nothing happens while there is one.
     pub fn stall_mqtt_server(&mut self, peer: PeerNumber, duration: Duration) {
         let machine = &self.cluster.machines[peer];
         let (_, server) = self.mqtt.servers.entry(peer).or_insert_with(|| (machine.run_count, Server::default()));
-        if !server.has_claim() {
-            server.resume_time = self.cluster.now + duration;
-        }
+        server.resume_time = self.cluster.now + duration;
     }
 
     /// Makes the requests of all connections to `group` wait for `duration`.

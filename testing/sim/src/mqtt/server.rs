@@ -15,6 +15,7 @@ use super::history::{ConnectionNumber, MqttItem, Recorder};
 use super::tcp::NodeSocket;
 use crate::Random;
 use crate::machine::Process;
+use crate::operator::START_WALL_TIME;
 
 /// A task that makes progress in this many consecutive rounds spins.
 const MAX_ROUND_COUNT: usize = 1000;
@@ -126,7 +127,8 @@ impl Server {
 
     fn run_task(&mut self, environment: &mut Environment, number: ConnectionNumber, task: Task) -> Option<Task> {
         let (context, instant) = (&mut Context::from_waker(Waker::noop()), environment.instant);
-        let (now, time_ms) = (environment.recorder.now, environment.recorder.now.0 / 1000);
+        let now = environment.recorder.now;
+        let time_ms = (START_WALL_TIME + (now - Time(0))).as_millis() as u64;
         let next_task = match task {
             Task::Connecting(mut pending) => {
                 let Poll::Ready(result) = pending.poll_connect(context, instant) else {

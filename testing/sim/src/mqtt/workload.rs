@@ -208,7 +208,9 @@ impl Simulation {
     }
 
     fn draw_server_stall(&mut self, workload: &mut Workload, peer: usize) {
-        if workload.next_stall_time <= self.cluster.now {
+        // Known issue 1565: the edge would continue a claim meanwhile.
+        let has_claim = self.mqtt.servers.get(&peer).is_some_and(|(_, server)| server.has_claim());
+        if workload.next_stall_time <= self.cluster.now && !has_claim {
             let duration = draw_duration(&mut self.mqtt.random, MAX_SERVER_STALL / 32, MAX_SERVER_STALL);
             workload.next_stall_time = self.cluster.now + 3 * duration;
             self.stall_mqtt_server(peer, duration);

@@ -4,7 +4,7 @@ use std::num::NonZeroU16;
 use std::time::Duration;
 
 use listcast_group::Operation;
-use listcast_sim::check::Violation;
+use listcast_sim::check::{Promise, Violation};
 use listcast_sim::history::PeerNumber;
 use listcast_sim::mqtt::packets::{create_publish, create_subscribe, create_unsubscribe, format_payload};
 use listcast_sim::mqtt::{
@@ -480,4 +480,19 @@ fn unacknowledged_message_survives_a_higher_qos() -> TestResult {
     publish(&mut simulation, GROUPS[3], QoS::ExactlyOnce, (1, 0))?;
     connect(&mut simulation, CLIENT, EDGES[1], create_options())?;
     check_promises(&mut simulation)
+}
+
+/// Known issue 1565. With its fix, the checker finds no violation.
+#[test]
+fn claim_continues_while_the_thread_of_its_closed_connection_stalls() -> TestResult {
+    let mut simulation = start_with_clients(|_| {})?;
+    simulation.apply_fault(listcast_sim::Fault::SetDelay(EDGES[0], MILLISECOND * 300))?;
+    simulation.connect_mqtt_client(CLIENT, EDGES[0], create_options());
+    simulation.advance_time(MILLISECOND * 100)?;
+    simulation.stall_mqtt_server(EDGES[0], SECOND * 2);
+    connect(&mut simulation, CLIENT, EDGES[1], create_options())?;
+    simulation.advance_time(SECOND * 5)?;
+    let result = listcast_sim::check::check_history(simulation.get_history(), &[]);
+    assert_eq!(result.map_err(|violation| violation.promise), Err(Promise::ConnectionsHold));
+    Ok(())
 }
