@@ -82,10 +82,11 @@ fn draw_delay(random: &mut Random, max_millis: u64) -> Duration {
 }
 
 impl Actor {
-    fn new(client: ClientNumber, random: &mut Random) -> Self {
+    fn new(client: ClientNumber, has_version_6: bool, random: &mut Random) -> Self {
         let mut draw_flag = |probability| client != OBSERVER && random.random_bool(probability);
         let (is_version_3, has_size_limit, has_metadata) = (draw_flag(0.3), draw_flag(0.2), draw_flag(0.5));
-        let (lacks_gap_filter, is_pipelining) = (draw_flag(0.2), draw_flag(0.6));
+        // Before protocol version 6, a packet that precedes a lost CONNACK hides the end of a session (1505).
+        let (lacks_gap_filter, is_pipelining) = (draw_flag(0.2), draw_flag(0.6) && has_version_6);
         let (may_start_clean, may_expire) = (draw_flag(0.3), draw_flag(0.3));
         let mut connect = Connect { keep_alive: choose_value(random, &[0, 1, 1, 10]), ..Connect::default() };
         if !is_version_3 {
@@ -132,7 +133,8 @@ impl Simulation {
         self.history.mqtt.is_cluster_stable = fault_kinds.is_empty();
         self.history.mqtt.may_refuse_sends =
             fault_kinds.contains(&FaultKind::DegradedDisk) || fault_kinds.contains(&FaultKind::UnequalDisks);
-        let actors = (0..CLIENT_COUNT).map(|client| Actor::new(client, &mut self.mqtt.random)).collect();
+        let has_version_6 = self.cluster.configuration.initial_version >= 6;
+        let actors = (0..CLIENT_COUNT).map(|client| Actor::new(client, has_version_6, &mut self.mqtt.random)).collect();
         let workload =
             Workload { actors, last_number: 0, has_groups: false, next_stall_time: Time(0), is_stopped: false };
         self.mqtt.workload.get_or_insert(workload).is_stopped = false;
