@@ -36,3 +36,39 @@ The random workload of edge-only devices is gone. Their checker still judges the
 - A repeated SUBSCRIBE moves the retained values that are still due to its own position.
 - A client of MQTT 3.1.1 whose own backlog fills a group's `max_bytes` is closed at each repetition of its publication, before it gets a delivery. No promise covers that, so the workload lifts the limit at its end.
 - A delivery at QoS 2 whose filter is revoked gets its PUBREL only on the next connection. The checker demands one only for a message that is still owed.
+- A node of the first version read a wall clock that started at 0, so no message ever expired. The surviving mutant of 1502 showed that.
+- The first save of a repeated message may be one that no edge has seen, and a retained value looks like the message that the connection has dropped as a repetition.
+
+## What it has found
+
+[1564](bugs/bug-1564-repetition-to-a-later-group.md), [1565](bugs/bug-1565-claim-of-a-late-thread.md) and [1566](bugs/bug-1566-release-passes-a-repetition.md). It also showed that
+[1556](bugs/bug-1556-publication-at-a-paused-edge-follows-a-later-one.md) can save a publication at QoS 2 twice, and erase a session without filters. The checker's exceptions have the numbers of their bugs.
+Clients neither pipeline nor block their acks before protocol version 6, which those fixes need.
+
+## Mutants
+
+Each of the 35 mutants named `mqtt-15…` undoes one fix, and each is caught. The numbers are the seeds of `run --mqtt` that it took, on the code of their day.
+
+| Caught by | Bugs |
+|---|---|
+| Seeds | 1501 (16), 1503 (6), 1505 (1), 1507 (1), 1509 (6 and 5), 1512 (2), 1513 (1 and 1), 1514 (13), 1527 (1), 1528 (1), 1539 (5), 1540 (3 and 37), 1544 (18) |
+| Scripts with the same checker | 1502, 1504, 1506, 1514 (two), 1532, 1533, 1541, 1546 (two), 1553, 1554, 1555, 1558, 1560, 1564 |
+| Scripts with assertions of their own | 1510 and 1511, because the checker has no model of a restore, and the local takeover of 1540 |
+
+A build per mutant took a minute on a busy machine. So the mutants with a script, except those of 1504 and 1506, were run from one build, in which a variable selected each.
+The five mutants of the edge that only the old workload had caught were run that way too, and need at most 10 seeds.
+
+The first mutants of 1502, 1504, 1506 and two of 1514 and 1540 survived 60 seeds, which is why they have scripts. That of 1504 must remove three checks, which cover for each other.
+
+These fixes have no mutant that the simulator catches:
+
+| Bug | Why |
+|---|---|
+| 1515, and the end of TLS or of a WebSocket in 1539 | Neither is simulated |
+| The order of PUBRELs in 1528 | The checker tests it, but the identifiers would have to wrap. No mutant was run |
+| The 64 KiB before a CONNACK in 1540, and the looks at an empty socket in 1539 | No mutant was run. The model sends its CONNECT at once |
+| 1542 | The fix of 1558 has replaced its mechanism. A mutant that ends the session without a free identifier survived its script |
+| 1559, 1561, 1562 and 1563 | They need a client that deviates from the standard, disk images, or a node of 0.5.0 |
+| 1557 | It is a setting of the build |
+
+The fix of 1503 has removed the connection's list of filters, so its mutant only drops the notice.

@@ -163,19 +163,22 @@ fn closing_connection_with_the_most_filters_stays_within_the_command_limit() -> 
     connect(&mut simulation, CLIENT, EDGES[0], create_options())?;
     subscribe(&mut simulation, CLIENT, &[GROUPS[2]], QoS::ExactlyOnce)?;
     simulation.set_mqtt_pace(CLIENT, NO_ACKS);
-    publish(&mut simulation, GROUPS[2], QoS::ExactlyOnce, (1, 0))?;
-    // The PUBREC starts a save, which its shard leaves unanswered, and the close needs another.
+    publish(&mut simulation, GROUPS[2], QoS::ExactlyOnce, (2, 0))?;
+    // The first PUBREC starts a save, which gets no answer, and the close saves the second.
     simulation.set_cluster_stable(false);
-    simulation.apply_fault(listcast_sim::Fault::SetDelay(EDGES[0], SECOND / 4))?;
-    simulation.stall_mqtt_group(GROUPS[3], SECOND * 10);
-    simulation.set_mqtt_pace(CLIENT, Pace::default());
-    simulation.advance_time(MILLISECOND * 60)?;
-    send_publications(&mut simulation, CLIENT, GROUPS[3], QoS::ExactlyOnce, (1, 0));
-    for count in [254, 256] {
+    simulation.apply_fault(listcast_sim::Fault::SetLoss(EDGES[0], 1.0))?;
+    simulation.set_mqtt_pace(CLIENT, Pace { max_ack_count: Some(1), ..NO_ACKS });
+    simulation.advance_time(MILLISECOND * 200)?;
+    for count in [255, 256] {
         let filters = Vec::from_iter((0..count).map(|index| format!("{}/{index}", GROUPS[3])));
         simulation.send_mqtt_packet(CLIENT, create_unsubscribe(&filters));
     }
-    simulation.advance_time(MILLISECOND * 60)?;
+    simulation.stall_mqtt_group(GROUPS[3], SECOND * 5);
+    simulation.advance_time(MILLISECOND * 200)?;
+    simulation.connect_mqtt_client(CLIENT, EDGES[0], create_options());
+    simulation.advance_time(SECOND * 4)?;
+    simulation.heal_faults()?;
+    simulation.wait_until_healthy()?;
     connect(&mut simulation, CLIENT, EDGES[0], create_options())?;
     check_promises(&mut simulation)
 }
@@ -218,15 +221,17 @@ fn reconnect_that_closes_right_behind_its_packets_sends_no_will_before_version_6
     send_publications(&mut simulation, CLIENT, GROUPS[3], QoS::AtMostOnce, (600, 0));
     simulation.send_mqtt_packet(CLIENT, Packet::Disconnect(Disconnect::default()));
     simulation.detach_mqtt_connection(CLIENT);
-    send_and_close(&mut simulation, EDGES[0], Packet::Disconnect(Disconnect::default()));
+    send_and_close(&mut simulation, EDGES[0], None);
     simulation.advance_time(SECOND * 2)?;
     connect(&mut simulation, CLIENT, EDGES[0], create_options())?;
     check_promises(&mut simulation)
 }
 
-fn send_and_close(simulation: &mut Simulation, edge: PeerNumber, packet: Packet) {
+fn send_and_close(simulation: &mut Simulation, edge: PeerNumber, packet: Option<Packet>) {
     simulation.connect_mqtt_client(CLIENT, edge, create_options());
-    simulation.send_mqtt_packet(CLIENT, packet);
+    for packet in packet.into_iter().chain([Packet::Disconnect(Disconnect::default())]) {
+        simulation.send_mqtt_packet(CLIENT, packet);
+    }
     simulation.close_mqtt_client(CLIENT);
 }
 
@@ -234,7 +239,7 @@ fn send_and_close(simulation: &mut Simulation, edge: PeerNumber, packet: Packet)
 fn packets_of_a_closed_connection_end_no_later_subscription() -> TestResult {
     let mut simulation = start_with_clients(|_| {})?;
     simulation.stall_mqtt_server(EDGES[0], MILLISECOND * 350);
-    send_and_close(&mut simulation, EDGES[0], create_unsubscribe(&[GROUPS[3]]));
+    send_and_close(&mut simulation, EDGES[0], Some(create_unsubscribe(&[GROUPS[3]])));
     connect(&mut simulation, CLIENT, EDGES[1], create_options())?;
     let options = SubscriptionOptions { qos: QoS::AtLeastOnce, ..<_>::default() };
     simulation.send_mqtt_packet(CLIENT, create_subscribe(&[GROUPS[3]], options));
@@ -443,7 +448,7 @@ fn identifier_from_before_a_restore_hides_no_new_message() -> TestResult {
 fn abandoned_connection_at_a_stalled_node_displaces_no_later_one() -> TestResult {
     let mut simulation = start_with_clients(|_| {})?;
     simulation.stall_mqtt_server(EDGES[0], SECOND * 2);
-    send_and_close(&mut simulation, EDGES[0], Packet::Disconnect(Disconnect::default()));
+    send_and_close(&mut simulation, EDGES[0], None);
     connect(&mut simulation, CLIENT, EDGES[1], create_options())?;
     check_promises(&mut simulation)
 }
@@ -454,7 +459,7 @@ fn closed_connection_displaces_no_recent_one_of_the_same_node() -> TestResult {
     // The node's threads can take the two connections in either order.
     let connection = connect(&mut simulation, CLIENT, EDGES[0], create_options())?;
     simulation.detach_mqtt_connection(CLIENT);
-    send_and_close(&mut simulation, EDGES[0], Packet::Disconnect(Disconnect::default()));
+    send_and_close(&mut simulation, EDGES[0], None);
     simulation.advance_time(SECOND * 2)?;
     let mut items = simulation.get_history().mqtt.items.iter().filter(|(_, number, _)| *number == connection);
     assert!(!items.any(|(.., item)| matches!(item, MqttItem::Event(listcast_edge::DeviceEvent::Closed(_)))));
@@ -494,5 +499,20 @@ fn claim_continues_while_the_thread_of_its_closed_connection_stalls() -> TestRes
     simulation.advance_time(SECOND * 5)?;
     let result = listcast_sim::check::check_history(simulation.get_history(), &[]);
     assert_eq!(result.map_err(|violation| violation.promise), Err(Promise::ConnectionsHold));
+    Ok(())
+}
+
+#[test]
+fn held_identifiers_count_toward_the_receive_maximum() -> TestResult {
+    let mut options = create_options();
+    options.connect.receive_max = NonZeroU16::new(4);
+    // Either group may be the first to attach.
+    for groups in [[GROUPS[2], GROUPS[3]], [GROUPS[3], GROUPS[2]]] {
+        let mut simulation = start_with_subscriber(QoS::ExactlyOnce, options.clone())?;
+        subscribe(&mut simulation, CLIENT, &[GROUPS[2]], QoS::ExactlyOnce)?;
+        groups.into_iter().try_for_each(|group| publish(&mut simulation, group, QoS::ExactlyOnce, (4, 0)))?;
+        connect(&mut simulation, CLIENT, EDGES[1], options.clone())?;
+        check_promises(&mut simulation)?;
+    }
     Ok(())
 }
