@@ -225,12 +225,12 @@ impl<'a> Session<'a> {
                     Some(number) == find_edge_number(&message.payload, &message.headers.properties)
                 })
                 && position.is_none_or(|position: Sequence| position == message.sequence);
-            // The connection drops a message that the client has had at QoS 2, and its retained value may follow.
+            // The connection drops a message that the client has had at QoS 2, and its value or an equal removal may follow.
             let is_dropped = !is_value
-                && publish.retain
                 && !publish.dup
                 && self.inbox.exactly_once.contains(&(group, save.sequence))
-                && later_values.contains(&(group, save.sequence));
+                && (find_number(publish).is_none()
+                    || (publish.retain && later_values.contains(&(group, save.sequence))));
             (is_equal && !is_dropped).then_some((save, is_value))
         })
     }
