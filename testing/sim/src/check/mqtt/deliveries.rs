@@ -74,6 +74,14 @@ impl<'a> Session<'a> {
         message.may_expire || limit.is_some_and(|limit| message.packet_bytes > limit.get() as usize)
     }
 
+    /// Returns whether a SUBSCRIBE for `topic` may have taken effect after the requests of a later connection.
+    fn has_filter_of_known_issue_1556(&self, topic: &str) -> bool {
+        self.filters
+            .list
+            .iter()
+            .any(|filter| filter.matches_topic(topic) && self.log.has_known_issue_1556(filter.connection))
+    }
+
     fn is_owed(&self, save: Save) -> bool {
         self.filters.find_owed_qos(save, self.log.has_version_5_rules(save.message.start)).is_some()
     }
@@ -187,8 +195,10 @@ impl<'a> Session<'a> {
         let is_replaced =
             later.any(|next| next.message.is_retained && next.message.topic == topic && Some(next.end) < earliest_read);
         self.stream.values.insert((group, save.sequence));
-        let is_valid =
-            publish.retain && save.message.is_retained && save.message.payload_bytes > 0 && first_request.is_some();
+        let is_valid = publish.retain
+            && save.message.is_retained
+            && save.message.payload_bytes > 0
+            && (first_request.is_some() || self.has_filter_of_known_issue_1556(topic));
         require(is_valid && !is_replaced, Promise::ExactReads, || {
             format!("{save:?} is no current value of a new filter")
         })
@@ -196,9 +206,11 @@ impl<'a> Session<'a> {
 
     fn check_message(&mut self, stamp: Stamp, save: Save<'a>, publish: &Publish) -> Result<(), Violation> {
         let (Save { sequence, message, .. }, group) = (save, save.message.get_group());
-        require(self.filters.may_select(save), Promise::MembershipBoundaries, || {
-            format!("no filter selects {save:?}")
-        })?;
+        require(
+            self.filters.may_select(save) || self.has_filter_of_known_issue_1556(message.topic),
+            Promise::MembershipBoundaries,
+            || format!("no filter selects {save:?}"),
+        )?;
         let min_qos = self.filters.find_owed_qos(save, self.log.has_version_5_rules(message.start));
         let is_intact = min_qos <= Some(publish.qos) && (message.is_retained || !publish.retain);
         require(is_intact, Promise::OneSequence, || format!("expected at least {min_qos:?} for {save:?}"))?;
