@@ -86,12 +86,6 @@ pub trait StateMachine: Sized {
     /// Returns whether the row can still be needed. A dead row stays dead.
     fn is_row_live(&self, key: &[u8], index: u64) -> bool;
 
-    /// Returns the keys of the live rows that are a part of every snapshot, so that no accepted loss of a hole gives them up.
-    /// Each has its index if this process has applied that entry.
-    fn list_required_rows(&self) -> impl Iterator<Item = (Bytes, Option<u64>)> {
-        std::iter::empty()
-    }
-
     /// Returns the keys of dead rows that must leave the disk at once, and that no earlier call has returned.
     fn take_erased_keys(&mut self) -> Vec<Bytes> {
         Vec::new()

@@ -337,9 +337,6 @@ impl Follower {
                 let mut snapshot = SnapshotSender::new(copy, seed, required_space.unwrap_or_default());
                 let history = log.as_ref().map(|log| &log.history);
                 snapshot.plan_comparison(copy, history);
-                if environment.context.directory.is_version_6_active() && omitted_index == 0 {
-                    snapshot.include_required_rows(copy, history);
-                }
                 snapshot.min_omitted_index = omitted_index;
                 self.enter_mode(now, Mode::Snapshot(Box::new(snapshot)), 0);
                 (self.durable_index, self.is_complete, self.needs_snapshot) = (0, false, false);

@@ -248,7 +248,7 @@ impl Primary {
     pub fn handle_read(&mut self, read_id: ReadId, result: ReadResult) -> Option<ReadResult> {
         let mut snapshots = self.followers.iter_mut().filter_map(Follower::get_snapshot_mut);
         let Some(snapshot) = snapshots.find(|snapshot| snapshot.is_reading(read_id)) else { return Some(result) };
-        snapshot.handle_read(read_id, result);
+        snapshot.handle_read(result);
         None
     }
 

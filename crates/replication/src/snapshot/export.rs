@@ -58,7 +58,7 @@ impl KnownRecords {
                     self.records = records;
                     return Some(ExportedSnapshot { header: summary.state_header, history: summary.history });
                 }
-                Item::KnownRecord(_) | Item::End(_) | Item::Row(_) | Item::OmittedRows(_) | Item::RequiredRow(_) => {
+                Item::KnownRecord(_) | Item::End(_) | Item::Row(_) | Item::OmittedRows(_) => {
                     break;
                 }
             }

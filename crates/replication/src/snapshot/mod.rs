@@ -2,12 +2,11 @@
 //!
 //! The receiver first lists the digests of the records that it has, and the sender refers to those instead of repeating
 //! them. A record that changes after it was sent is sent again in the next pass. The snapshot's position is that of the moment at which
-//! no change is left. Rows that are committed by then become a hole at the receiver; later ones are in the snapshot, and so are the required ones.
+//! no change is left. Rows that are committed by then become a hole at the receiver; later ones are in the snapshot.
 
 mod export;
 mod imported_rows;
 mod receiver;
-mod required_rows;
 mod sender;
 #[cfg(test)]
 mod tests;
@@ -33,8 +32,6 @@ enum Item {
     End(Summary),
     /// The keys of the imported rows that the receiver lacks, and that the snapshot does not include.
     OmittedRows(Vec<KeyRange>),
-    /// A row that the receiver stores even within its hole. It needs protocol version 6.
-    RequiredRow(Row),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -41,8 +41,6 @@ pub(crate) struct SnapshotReceiver<M> {
     encoded_items: Vec<u8>,
     rows: Vec<Row>,
     row_bytes: usize,
-    /// Like the records, these are limited only by the size of the shard.
-    required_rows: Vec<Row>,
     /// Present once the sender has begun to compare the imported rows.
     imported_rows: Option<RowDigestReceiver>,
 }
@@ -61,7 +59,6 @@ impl<M: StateMachine> SnapshotReceiver<M> {
             encoded_items: Vec::new(),
             rows: Vec::new(),
             row_bytes: 0,
-            required_rows: Vec::new(),
             imported_rows: None,
         }
     }
@@ -160,7 +157,6 @@ impl<M: StateMachine> SnapshotReceiver<M> {
                     self.row_bytes += size_of::<Row>() + row.key.len() + row.value.len();
                     self.rows.push(row);
                 }
-                Item::RequiredRow(row) => self.required_rows.push(row),
                 Item::OmittedRows(ranges) => self.imported_rows.as_mut()?.holes.extend(ranges),
                 Item::End(summary) => return Some(Some(summary)),
             }
@@ -230,12 +226,7 @@ impl<M: StateMachine> SnapshotReceiver<M> {
             storage.put_row(&row.key, row.index, &row.value);
         }
         if kept_index < omitted_index {
-            let hole = Region { keys: keys.clone(), indexes: kept_index + 1..=omitted_index };
-            let is_needed = |row: &&Row| hole.contains(&row.key, row.index) && state.is_row_live(&row.key, row.index);
-            for row in self.required_rows.iter().filter(is_needed) {
-                storage.put_row(&row.key, row.index, &row.value);
-            }
-            storage.add_hole(hole);
+            storage.add_hole(Region { keys: keys.clone(), indexes: kept_index + 1..=omitted_index });
         }
         let mut installed = ShardCopy::new(self.shard, state, history);
         if storage.get_holes().iter().any(|hole| hole.keys.overlaps(&keys)) {
@@ -261,8 +252,6 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         }
         let rows = self.rows.iter().filter(|row| row.index > kept_index);
         rows.for_each(|row| encode_into(&Item::Row(row.clone()), &mut bytes));
-        let required_rows = self.required_rows.iter().filter(|row| row.index > kept_index);
-        required_rows.for_each(|row| encode_into(&Item::RequiredRow(row.clone()), &mut bytes));
         encode_into(&Item::End(summary.clone()), &mut bytes);
         let batch = Batch { previous, epoch: previous.epoch, entries: bytes.into() };
         Some(encode_log_record(self.shard, SNAPSHOT_MARKER, &batch))

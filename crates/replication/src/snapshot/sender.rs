@@ -1,7 +1,6 @@
 //! The primary's end of a snapshot.
 
 use super::imported_rows::{IMPORTED_ROW_INDEX, RowDigestSender};
-use super::required_rows::RequiredRowSender;
 use super::{Item, STAGING_COST_BYTES, STEP_BYTES, Summary, compute_digest};
 use crate::StateMachine;
 use crate::copy::ShardCopy;
@@ -40,7 +39,6 @@ pub(crate) struct SnapshotSender {
     digest_count: usize,
     /// Present if the imported rows are compared.
     imported_rows: Option<RowDigestSender>,
-    required_rows: RequiredRowSender,
     /// The keys that this pass has yet to send.
     pending_keys: BTreeSet<Bytes>,
     /// The keys of the next pass.
@@ -81,7 +79,6 @@ impl SnapshotSender {
             known_records: FxHashMap::default(),
             digest_count: 0,
             imported_rows: None,
-            required_rows: RequiredRowSender::default(),
             is_between_passes: false,
             pass_bytes: 0,
             previous_pass_bytes: usize::MAX,
@@ -110,13 +107,6 @@ impl SnapshotSender {
         if copy.imported_index > 0 && (has_diverged || !copy.is_import_committed()) {
             self.imported_rows = Some(RowDigestSender::new(copy.get_keys(), self.seed));
         }
-    }
-
-    /// Adds the required rows that a receiver with `history` lacks. Must follow [`Self::plan_comparison`].
-    pub fn include_required_rows<M: StateMachine>(&mut self, copy: &ShardCopy<M>, history: Option<&LogHistory>) {
-        let history = history.filter(|_| self.imported_rows.is_none());
-        let known_index = history.map_or(0, |other| copy.log.history.get_common_index(other));
-        self.required_rows = RequiredRowSender::new(copy, known_index);
     }
 
     /// Returns whether the receiver has installed the snapshot.
@@ -166,14 +156,10 @@ impl SnapshotSender {
 
     pub fn is_reading(&self, read_id: ReadId) -> bool {
         matches!(self.phase, Phase::Rows(.., Some(id)) if id == read_id)
-            || self.required_rows.is_reading(read_id)
             || self.imported_rows.as_ref().is_some_and(|imported_rows| imported_rows.is_reading(read_id))
     }
 
-    pub fn handle_read(&mut self, id: ReadId, result: ReadResult) {
-        if self.required_rows.is_reading(id) {
-            return self.required_rows.handle_read(id, result, &mut self.encoded_items);
-        }
+    pub fn handle_read(&mut self, result: ReadResult) {
         if let (Phase::ImportedRows, Some(imported_rows)) = (&self.phase, &mut self.imported_rows) {
             return imported_rows.handle_read(result);
         }
@@ -203,13 +189,12 @@ impl SnapshotSender {
             _ => {
                 if self.unsent_bytes.is_empty() {
                     self.encode_records(storage, copy);
-                    self.required_rows.start_reads(storage);
                     self.read_rows(storage);
                     self.unsent_bytes =
                         self.encoded_runs.pop_front().unwrap_or_else(|| std::mem::take(&mut self.encoded_items).into());
                 }
                 // An empty part of a step that only staged records paces the next one.
-                if self.unsent_bytes.is_empty() && (self.index.is_some() || !self.required_rows.is_finished()) {
+                if self.unsent_bytes.is_empty() && self.index.is_some() {
                     return None;
                 }
                 let bytes = self.unsent_bytes.split_to(self.unsent_bytes.len().min(PART_BYTES));
@@ -223,7 +208,6 @@ impl SnapshotSender {
     fn encode_records<M: StateMachine>(&mut self, storage: &mut dyn Storage, copy: &mut ShardCopy<M>) {
         let mut step_bytes = 0;
         while self.index.is_none()
-            && self.required_rows.is_finished()
             && (!self.is_paced || (step_bytes < STEP_BYTES.get() && self.encoded_items.len() < RUN_BYTES))
         {
             if self.staging_count > 0 {
@@ -261,7 +245,6 @@ impl SnapshotSender {
     fn fix_position<M: StateMachine>(&mut self, storage: &mut dyn Storage, copy: &mut ShardCopy<M>) {
         copy.seal_batch(storage);
         copy.mark_staged();
-        self.required_rows.add_later_rows(copy);
         let (index, commit_index) = (copy.get_last_index(), copy.commit_index);
         let (history, state_header) = (copy.log.history.clone(), copy.state.encode_header());
         let omitted_index = commit_index.max(if self.imported_rows.is_some() { 0 } else { self.min_omitted_index });
@@ -278,9 +261,7 @@ impl SnapshotSender {
         let Phase::Rows(_, regions, read_id @ None) = &mut self.phase else { return };
         if let Some(region) = regions.first() {
             *read_id = Some(storage.start_read(Read::Scan(region.clone()), WINDOW_PART_COUNT * PART_BYTES));
-        } else if self.required_rows.is_finished()
-            && let Phase::Rows(summary, ..) = std::mem::replace(&mut self.phase, Phase::Finished)
-        {
+        } else if let Phase::Rows(summary, ..) = std::mem::replace(&mut self.phase, Phase::Finished) {
             encode_into(&Item::End(summary), &mut self.encoded_items);
         }
     }

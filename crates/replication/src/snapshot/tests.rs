@@ -22,8 +22,6 @@ use std::collections::{BTreeMap, BTreeSet};
 struct KeyValueState {
     records: BTreeMap<Bytes, Bytes>,
     dirty_keys: BTreeSet<Bytes>,
-    /// The indexes of the last rows of the odd keys.
-    required_rows: BTreeMap<Bytes, u64>,
 }
 
 impl StateMachine for KeyValueState {
@@ -39,7 +37,6 @@ impl StateMachine for KeyValueState {
     ) -> Result<(), StorageError> {
         let key = Bytes::from(vec![entry[0]; 9]);
         storage.put_row(&key, index, entry);
-        self.required_rows.extend((entry[0] % 2 == 1).then(|| (key.clone(), index)));
         self.dirty_keys.insert(key.clone());
         self.restore_record(&key, &vec![entry[1]; 40_000 * usize::from(entry[1])])
     }
@@ -97,10 +94,6 @@ impl StateMachine for KeyValueState {
 
     fn is_row_live(&self, _: &[u8], _: u64) -> bool {
         true
-    }
-
-    fn list_required_rows(&self) -> impl Iterator<Item = (Bytes, Option<u64>)> {
-        self.required_rows.iter().map(|(key, &index)| (key.clone(), Some(index)))
     }
 }
 
@@ -229,22 +222,6 @@ fn holder_with_a_hole_supplies_the_rows_that_it_has_as_incomplete() {
     assert_eq!(responses, [None, Some((2, false))]);
 }
 
-#[test]
-fn given_up_hole_keeps_the_required_rows_from_before_and_during_the_snapshot() {
-    let (mut primary, mut backup) = (TestReplica::new(&[[1, 1], [2, 1], [3, 1]]), TestReplica::new(&[[1, 1]]));
-    let copy = primary.copy.as_mut().unwrap();
-    let mut sender = SnapshotSender::new(copy, 1, RequiredSpace::default());
-    sender.include_required_rows(copy, backup.copy.as_ref().map(|copy| &copy.log.history));
-    primary.append_entries(1, &[[4, 1], [5, 1]]);
-    primary.copy.as_mut().unwrap().advance_commit(u64::MAX);
-    transfer_snapshot(sender, &mut primary, &mut backup);
-
-    backup.storage.fill_hole(&KeyRange::all().into());
-    backup.storage.start_read(Read::Scan(KeyRange::all().into()), usize::MAX);
-    let rows = backup.storage.poll_read().unwrap().1.rows;
-    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.index)), [1, 3, 5]);
-}
-
 /// Restarts `replica` on a full disk on which no checkpoint ends.
 fn restart_on_full_disk(replica: &mut TestReplica) {
     replica.storage = MemoryStorage::open(replica.storage.get_disk().capture_image(CrashOutcome::default()));
@@ -327,7 +304,7 @@ proptest! {
             let copy = primary.copy.as_mut().unwrap();
             // A checkpoint stages records during the transfer too.
             copy.stage_change(&mut primary.storage);
-            primary.storage.poll_read().into_iter().for_each(|(id, result)| sender.handle_read(id, result));
+            primary.storage.poll_read().into_iter().for_each(|(_, result)| sender.handle_read(result));
             let (_, part) = match sender.poll_part(&mut primary.storage, copy) { Some(part) => part, None => continue };
             backup.receive_part(&mut receiver, part).unwrap();
             let ToPrimary::SnapshotAck { part_count, digests, has_more_digests } = receiver.create_ack() else { panic!() };
@@ -382,7 +359,7 @@ fn transfer_snapshot(mut sender: SnapshotSender, primary: &mut TestReplica, back
     let copy = primary.copy.as_mut().unwrap();
     let (mut receiver, mut item_bytes) = (SnapshotReceiver::new(ShardId::ROOT, backup.copy.as_ref()), 0);
     while !sender.is_installed() {
-        primary.storage.poll_read().into_iter().for_each(|(id, result)| sender.handle_read(id, result));
+        primary.storage.poll_read().into_iter().for_each(|(_, result)| sender.handle_read(result));
         let Some((_, part)) = sender.poll_part(&mut primary.storage, copy) else { continue };
         item_bytes += if let SnapshotPart::Items { bytes, .. } = &part { bytes.len() } else { 0 };
         backup.receive_part(&mut receiver, part).unwrap();

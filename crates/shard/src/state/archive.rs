@@ -250,13 +250,6 @@ impl Archive {
             && self.page_indexes.get(&get_address(row_hash)).is_none_or(|&last_index| index >= last_index)
     }
 
-    /// Returns a locator in each page, and the index of its entry if this process has applied it.
-    pub(super) fn iter_pages(&self) -> impl Iterator<Item = (Locator, Option<u64>)> {
-        self.page_lengths
-            .keys()
-            .map(|address| (Locator(MEMBER_FLAG | address), self.page_indexes.get(address).copied()))
-    }
-
     /// Adds the `locators` of the page that the entry at `index` has put.
     pub(super) fn insert_page(&mut self, locators: impl Iterator<Item = Locator>, index: u64) {
         for locator in locators {

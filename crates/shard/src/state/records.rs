@@ -419,9 +419,4 @@ impl StateMachine for ShardState {
     fn is_row_live(&self, key: &[u8], index: u64) -> bool {
         Self::is_row_live(self, key, index)
     }
-
-    /// A page has the only record of its members. The loss of a former member's row only replaces its events by `long_absence`.
-    fn list_required_rows(&self) -> impl Iterator<Item = (Bytes, Option<u64>)> {
-        self.archive.iter_pages().map(|(locator, index)| (super::rows::get_archive_key(locator).into(), index))
-    }
 }
