@@ -5,6 +5,8 @@ import secrets
 import shutil
 import time
 
+import pytest
+
 from harness import find_delivery_error, get_messages, poll_until, summarize_events, wait_until
 
 GROUPS = [f"room-{index}" for index in range(16)]
@@ -221,3 +223,21 @@ def test_restored_node_does_not_start_with_the_secret_of_the_live_cluster(start_
     node.secret_file, node.seeds = new_secret_file, [node.address]
     node.start()
     assert node.get_field("member_count", "/v1/groups/room") == 1
+
+
+@pytest.mark.known_issue(1442, is_intermittent=True)
+def test_rehearsal_node_that_restarts_with_the_live_secret_leaves_the_live_messages(start_cluster):
+    cluster = start_cluster(1, init_arguments=["--replicas=1"])
+    (live_node,), source = cluster.nodes, cluster.directory / "backups"
+    live_node.create_group("room", [live_node], history_ms=3_600_000)
+    live_node.run_command("cluster", "backup", source)
+    saved = live_node.save_messages(["room"], 10)
+    (node,) = restore_parts(cluster, source, "new-secret", 1)
+    node.start()
+    time.sleep(8)
+    node.kill_process()
+    node.secret_file, node.seeds = cluster.secret_file, [live_node.address]
+    node.start_process()
+    time.sleep(15)
+    status, page = live_node.send_http("GET", "/v1/groups/room/messages?after=0")
+    assert (status, len(page.get("messages", []))) == (200, len(saved))
