@@ -313,7 +313,10 @@ impl Simulation {
         }
         let max_millis = choose_value(random, &[20, 1000, 25_000]);
         *connect_time = Some(self.cluster.now + draw_delay(random, max_millis));
-        self.send_mqtt_packet(client, Packet::Disconnect(packet));
+        let is_accepted = self.mqtt.clients[&client].link.as_ref().is_some_and(|link| link.is_accepted);
+        if is_accepted || self.cluster.configuration.initial_version >= 6 {
+            self.send_mqtt_packet(client, Packet::Disconnect(packet));
+        }
     }
 
     fn draw_client_action(&mut self, workload: &mut Workload, client: ClientNumber) {

@@ -212,6 +212,8 @@ impl<'a> Session<'a> {
             || format!("no filter selects {save:?}"),
         )?;
         let min_qos = self.filters.find_owed_qos(save, self.log.has_version_5_rules(message.start));
+        // An ended filter leaves the session after its acks, so a repetition may have the QoS of another.
+        let min_qos = min_qos.filter(|_| !self.inbox.is_processed(group, sequence));
         let is_intact = min_qos <= Some(publish.qos) && (message.is_retained || !publish.retain);
         require(is_intact, Promise::OneSequence, || format!("expected at least {min_qos:?} for {save:?}"))?;
         let mut later_values = self.stream.values.range((group, sequence + 1)..=(group, Sequence::MAX));
