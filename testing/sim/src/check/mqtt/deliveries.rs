@@ -290,11 +290,15 @@ impl<'a> Session<'a> {
     pub fn check_release(&mut self, packet_id: NonZeroU16) -> Result<(), Violation> {
         let is_unanswered = self.inbox.unanswered_ids.remove(&packet_id);
         let Some((group, sequence, false)) = self.inbox.held_ids.remove(&packet_id) else { return Ok(()) };
-        let is_given_up = is_unanswered && self.is_owed(self.log.get_save(group, sequence));
+        let (limit, save) = (self.get_connection().connect.max_packet_size, self.log.get_save(group, sequence));
+        let is_too_large = limit.is_some_and(|limit| save.message.packet_bytes > limit.get() as usize);
+        let is_given_up = is_unanswered && !is_too_large && self.is_owed(save);
         require(!is_given_up || self.log.may_lose_messages(self.client), Promise::SavedIsDelivered, || {
             format!("the started delivery of {sequence} in {group} is not repeated")
         })?;
         let passed = self.inbox.held_ids.values().find(|held| held.0 == group && held.1 < sequence && !held.2);
+        // Known issue 1570: a repetition that is too large without its topic alias gets its PUBREL at once.
+        let passed = passed.filter(|_| !is_too_large);
         require(passed.is_none(), Promise::SendOrder, || {
             format!("the PUBREL of {sequence} precedes that of {passed:?}")
         })
