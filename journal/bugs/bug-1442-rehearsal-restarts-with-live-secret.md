@@ -1,4 +1,4 @@
-# 1442: A rehearsal's node that restarts with the live secret takes over a single node (open)
+# 1442: A rehearsal's node that restarts with the live secret takes over a single node
 
 **Found by** a tester, a model, on real nodes, as the rest of [1439](bug-1439-restored-node-with-old-secret.md).
 
@@ -6,6 +6,8 @@
 
 **Cause,** by reading: Only the first start compares the secret with `successor.id`.
 
-**Not attempted,** for lack of time. The file could stay, with the fingerprint of the predecessor's secret. It must still admit a further successor and a rotated secret.
+**Fix.** A restore also writes the final ID of the backup's cluster to `predecessor.id`, which stays. Every start refuses a secret that names that ID or no successor. A further successor and a rotated secret name another ID.
 
-**Test.** An expected failure in tests/durability/test_rehearsed_restores.py.
+**Test.** `test_rehearsal_node_that_restarts_with_the_live_secret_leaves_the_live_messages` in tests/durability/test_rehearsed_restores.py.
+
+**Cost.** A restored node also refuses a rotated secret that lacks the required prefix. Directories that 0.5.0 has restored, and successors from disks, have no such file.

@@ -225,7 +225,6 @@ def test_restored_node_does_not_start_with_the_secret_of_the_live_cluster(start_
     assert node.get_field("member_count", "/v1/groups/room") == 1
 
 
-@pytest.mark.known_issue(1442, is_intermittent=True)
 def test_rehearsal_node_that_restarts_with_the_live_secret_leaves_the_live_messages(start_cluster):
     cluster = start_cluster(1, init_arguments=["--replicas=1"])
     (live_node,), source = cluster.nodes, cluster.directory / "backups"
@@ -238,6 +237,7 @@ def test_rehearsal_node_that_restarts_with_the_live_secret_leaves_the_live_messa
     node.kill_process()
     node.secret_file, node.seeds = cluster.secret_file, [live_node.address]
     node.start_process()
-    time.sleep(15)
+    assert poll_until(lambda: not node.is_running(), 20)
+    assert "the secret is not that of its restore" in node.log_file.read_text()
     status, page = live_node.send_http("GET", "/v1/groups/room/messages?after=0")
     assert (status, len(page.get("messages", []))) == (200, len(saved))

@@ -192,6 +192,11 @@ impl<S: Store> Backup<'_, S> {
         self.manifest.cluster_id
     }
 
+    /// Returns the final ID of the cluster, or zeros if it had none.
+    pub async fn read_final_id(&self) -> Result<listcast_directory::FinalId, BackupError> {
+        Ok(self.read_controllers().await?.get_directory().final_id().unwrap_or_default())
+    }
+
     /// Returns a text that all parts of a restore of this backup share, and that differs if they would not fit together.
     pub fn get_restore_tag(&self, part: Part) -> String {
         format!("-backup-{}-{:08x}-parts-{}", self.name.id, self.manifest.compute_fingerprint(&[]), part.count)

@@ -27,6 +27,7 @@ const ABSENCE_VERSION_FILE: &str = "absence.version";
 /// Exists from before the first file of a restore until after the last one.
 pub(crate) const UNFINISHED_RESTORE_FILE: &str = "restore.unfinished";
 /// Has the final ID of a restored directory until its first start.
+const PREDECESSOR_ID_FILE: &str = "predecessor.id";
 const SUCCESSOR_ID_FILE: &str = "successor.id";
 const PEERS_FILE: &str = "peers.txt";
 
@@ -108,21 +109,25 @@ impl DataDirectory {
         replace_file(&self.path.join(CLUSTER_ID_FILE), &format_checked_hex(&cluster_id))
     }
 
-    pub(crate) fn write_successor_id(&self, final_id: FinalId) -> Result<(), NodeError> {
-        replace_file(&self.path.join(SUCCESSOR_ID_FILE), &format_checked_hex(&final_id))
+    pub(crate) fn write_restore_ids(&self, predecessor_id: FinalId, successor_id: FinalId) -> Result<(), NodeError> {
+        replace_file(&self.path.join(PREDECESSOR_ID_FILE), &format_checked_hex(&predecessor_id))?;
+        replace_file(&self.path.join(SUCCESSOR_ID_FILE), &format_checked_hex(&successor_id))
     }
 
     /// Fails at the first start of a restored directory unless `secret` is that of its restore. A later start may be one of
-    /// a further successor.
+    /// a further successor, but never one of the backup's cluster, whose secret names its final ID or no successor.
     pub(crate) fn confirm_successor_secret(&self, secret: &[u8]) -> Result<(), NodeError> {
-        let path = self.path.join(SUCCESSOR_ID_FILE);
-        let Some(final_id) = read_trimmed_file(&path).ok().and_then(|text| parse_checked_hex(&text)) else {
-            return Ok(());
-        };
-        if ClusterSecret::from_bytes(secret).get_successor_id() != Some(final_id) {
+        let read_id = |name| -> Option<FinalId> { parse_checked_hex(&read_trimmed_file(&self.path.join(name)).ok()?) };
+        let (secret_id, successor_id) =
+            (ClusterSecret::from_bytes(secret).get_successor_id(), read_id(SUCCESSOR_ID_FILE));
+        let is_of_predecessor = |predecessor_id| secret_id.is_none_or(|secret_id| secret_id == predecessor_id);
+        if read_id(PREDECESSOR_ID_FILE).is_some_and(is_of_predecessor)
+            || successor_id.is_some_and(|id| secret_id != Some(id))
+        {
             return Err(NodeError::RestoreSecretMismatch(self.path.clone()));
         }
-        std::fs::remove_file(&path).map_err(NodeError::for_file("remove", &path))
+        let path = self.path.join(SUCCESSOR_ID_FILE);
+        successor_id.map_or(Ok(()), |_| std::fs::remove_file(&path).map_err(NodeError::for_file("remove", &path)))
     }
 
     /// Returns `None` if the file is absent or damaged.

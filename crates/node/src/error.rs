@@ -46,7 +46,7 @@ pub enum NodeError {
     RestoreUnfinished(PathBuf),
     #[error(
         "data directory {0:?} was restored from a backup, and the secret is not that of its restore; \
-         pass the --secret-file of that `listcast cluster restore`"
+         pass the --secret-file of that `listcast cluster restore` or a rotation of it, or empty the directory"
     )]
     RestoreSecretMismatch(PathBuf),
     #[error("{0:?} exceeds the limit of {MAX_SECRET_FILE_BYTES} bytes")]

@@ -45,7 +45,7 @@ pub async fn run_restore(arguments: RestoreArguments, output: Output) -> anyhow:
     let (options, is_secret_created) = (target.options, target.is_secret_created);
     let result = backup.restore(&mut target, options, &|progress| printer.print_restore(progress)).await;
     let RestoreProgress { shard_count, byte_count, .. } = result.with_context(describe_source)?;
-    target.finish(backup.get_cluster_id())?;
+    target.finish(backup.get_cluster_id(), backup.read_final_id().await.with_context(describe_source)?)?;
     client_paths.set_modes();
 
     let seed = if part.is_first() { "" } else { " --seed FIRST_HOST:PORT" };

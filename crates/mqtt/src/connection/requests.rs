@@ -237,7 +237,7 @@ impl Connection {
         if let (QoS::ExactlyOnce, Some(packet_id)) = (qos, packet_id) {
             let new_key = self.next_key;
             self.next_key = new_key.wrapping_add(1);
-            let key = self.exchanges.open_publication(packet_id, new_key, publish.dup);
+            let key = self.exchanges.open_publication(packet_id, new_key);
             if self.exchanges.is_durable() && self.exchanges.count_publications() > MAX_PUBLICATION_COUNT {
                 self.exchanges.close_publication(packet_id);
                 return Err(Reason::QuotaExceeded

@@ -66,9 +66,6 @@ struct State {
     /// Like `is_restore_unreported`, for a restore that is only possible.
     #[cbor(n(8), default)]
     is_possible_restore_unreported: bool,
-    /// Whether the client may have completed one of `publications` in a history that is undone.
-    #[cbor(n(9), default)]
-    has_doubtful_publications: bool,
 }
 
 /// The exchanges of one connection, and its outputs that wait for a save.
@@ -151,7 +148,6 @@ impl<Output> Exchanges<Output> {
 
     /// Keeps the loaded exchanges, because they are usually current, but makes them safe for a client that is ahead.
     pub fn distrust_exchanges(&mut self, needs_notice: bool) {
-        self.state.has_doubtful_publications = !self.state.publications.is_empty();
         self.state.is_possible_restore_unreported |= needs_notice;
         self.distrust_identifiers();
         self.record_change();
@@ -236,10 +232,7 @@ impl<Output> Exchanges<Output> {
     }
 
     /// Handles a PUBLISH. Returns its idempotency key, which is `new_key` unless it is a repetition.
-    pub fn open_publication(&mut self, id: NonZeroU16, new_key: u64, has_dup_flag: bool) -> u64 {
-        if self.state.has_doubtful_publications && !has_dup_flag {
-            self.close_publication(id);
-        }
+    pub fn open_publication(&mut self, id: NonZeroU16, new_key: u64) -> u64 {
         let key = *self.state.publications.entry(id).or_insert(new_key);
         if key == new_key {
             self.record_change();
@@ -250,7 +243,6 @@ impl<Output> Exchanges<Output> {
     /// Handles a PUBREL or a refusal, after which the client may use `id` for another message.
     pub fn close_publication(&mut self, id: NonZeroU16) {
         if self.state.publications.remove(&id).is_some() {
-            self.state.has_doubtful_publications &= !self.state.publications.is_empty();
             self.record_change();
         }
     }
@@ -378,7 +370,7 @@ mod tests {
     fn largest_state_is_within_the_limit() {
         let mut exchanges = Exchanges::<()>::new(true);
         let ids = (0..MAX_PUBLICATION_COUNT as u16).map(|index| FIRST_PACKET_ID.saturating_add(index));
-        ids.for_each(|id| _ = exchanges.open_publication(id, u64::MAX, false));
+        ids.for_each(|id| _ = exchanges.open_publication(id, u64::MAX));
         for index in 0..MAX_DELIVERY_COUNT {
             let id = exchanges.open_delivery(u64::MAX - (index % (MAX_GROUP_COUNT + 1)) as u64, u64::MAX, 0);
             exchanges.receive_delivery(id);
@@ -424,21 +416,11 @@ mod tests {
     }
 
     #[test]
-    fn publication_without_dup_flag_is_new_only_after_a_possible_restore() {
-        let mut exchanges = Exchanges::<()>::new(true);
-        let keys = [1, 2].map(|key| exchanges.open_publication(NonZeroU16::MIN, key, false));
-        exchanges.distrust_exchanges(false);
-        let later_keys = [(3, true), (4, false), (5, false)];
-        let later_keys = later_keys.map(|(key, is_dup)| exchanges.open_publication(NonZeroU16::MIN, key, is_dup));
-        assert_eq!((keys, later_keys), ([1, 1], [1, 4, 4]));
-    }
-
-    #[test]
     fn stored_state_keeps_its_encoding() {
         let stored = hex::decode("83a10107a219800083050af519800183050bf4a1050a").unwrap();
         let mut exchanges = Exchanges::<()>::new(true);
         assert_eq!(exchanges.load_state(&stored, |_| true).unwrap(), [FIRST_PACKET_ID]);
-        assert_eq!((exchanges.open_publication(NonZeroU16::MIN, 8, false), exchanges.is_received(5, 10)), (7, true));
+        assert_eq!((exchanges.open_publication(NonZeroU16::MIN, 8), exchanges.is_received(5, 10)), (7, true));
         assert_eq!(exchanges.resume_delivery(5, 11), FIRST_PACKET_ID.checked_add(1));
     }
 }

@@ -233,7 +233,7 @@ impl World {
         let exchanges = &mut self.link.exchanges;
         match self.link.to_server.pop_front()? {
             Packet::Publish(id, message) => {
-                let key = exchanges.open_publication(id, 10 * message + u64::from(self.loss_count), false);
+                let key = exchanges.open_publication(id, 10 * message + u64::from(self.loss_count));
                 self.link.publications.push_back((id, message, key, exchanges.get_version()));
             }
             Packet::Release(id) => {

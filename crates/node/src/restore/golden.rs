@@ -115,7 +115,7 @@ async fn restore_backup(store: &MemoryStore, directory: &TempDir) -> Result<(), 
     let mut target = RestoredDirectory::create(&data_directory, &secret_file, Part::WHOLE, &restore_tag).unwrap();
     let options = target.options;
     backup.restore(&mut target, options, &|_| {}).await?;
-    target.finish(backup.get_cluster_id()).unwrap();
+    target.finish(backup.get_cluster_id(), backup.read_final_id().await.unwrap()).unwrap();
     Ok(())
 }
 

@@ -97,8 +97,8 @@ impl RestoredDirectory {
         Ok(Self { shards, controller, data_directory, options, is_secret_created })
     }
 
-    /// Makes the directory durable, as one of the cluster `cluster_id`.
-    pub fn finish(self, cluster_id: [u8; 16]) -> Result<(), NodeError> {
+    /// Makes the directory durable, as one of the cluster `cluster_id` that succeeds the final ID `predecessor_id`.
+    pub fn finish(self, cluster_id: [u8; 16], predecessor_id: listcast_directory::FinalId) -> Result<(), NodeError> {
         let Self { shards, controller, data_directory, options, .. } = self;
         shards.close().and(controller.close()).map_err(|error| NodeError::Storage(error.to_string()))?;
         // A node without a controller's store insists on seeds.
@@ -108,7 +108,7 @@ impl RestoredDirectory {
         }
         load_tokens(&data_directory.path)?;
         data_directory.write_cluster_id(cluster_id)?;
-        data_directory.write_successor_id(options.successor.final_id)?;
+        data_directory.write_restore_ids(predecessor_id, options.successor.final_id)?;
         let marker_file = data_directory.path.join(UNFINISHED_RESTORE_FILE);
         fs::remove_file(&marker_file)
             .and_then(|()| sync_parent(&marker_file))
