@@ -45,11 +45,11 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [Fewer fsyncs per send](lazy-replica.md)
 - [Many groups: shard size, checkpoints and creation](many-groups.md)
 - [An old shard](old-shard.md)
-- [The parts of a large group](group-parts.md)
 - [Holes instead of whole copies](replication.md)
 - [Idempotency keys in sealed segments](sealed-keys.md)
 - [Reading little more than is delivered](segment-reads.md)
 - [The cost and the priority of repairs](segment-repair.md)
+- [Spreading old segments over new sites](segment-spread.md)
 - [Immutable segments instead of a B-tree](segment-store.md)
 - [A sequence never names two messages](sequence-skips.md)
 - [Shard replication](shard-replication.md)
@@ -103,8 +103,11 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [Deleting one message](message-deletion.md)
 - [MQTT on device sessions](mqtt-adapter.md)
 - [The rework of MQTT connections](mqtt-connection-rework.md)
+- [The MQTT connection in the simulator](mqtt-simulation.md)
 - [Online backup and restore](online-backup.md)
+- [QoS 2 with stock clients](qos-2-with-stock-clients.md)
 - [One session layer](session-layer.md)
+- [Sessions of tenants](tenant-sessions.md)
 - [Sends that need no disk](transient-sends.md)
 
 ## Decisions: CPU time and memory
@@ -130,6 +133,8 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [The cost of a refusal](cheap-refusals.md)
 - [Telling members and edges of a deletion](deletion-notices.md)
 - [The queue of erasures](erasure-queue.md)
+- [The model of groups in CI](group-model.md)
+- [The parts of a large group](group-parts.md)
 - [The window of the busiest group](group-window.md)
 - [A history counts from the last ack, and a retained value is a pinned message](history-and-retained-values.md)
 - [Testing the image and the StatefulSet](kubernetes.md)
@@ -141,6 +146,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [0.5.0 on one machine, and what stands in the way](one-machine-0.5.0.md)
 - [One machine with 0.6.0](one-machine-0.6.0.md)
 - [The dashboard, the configuration file and the quota](operator-tools.md)
+- [Retained values are owed until their acks](owed-values.md)
 - [One release for three protocol versions](protocol-version-6.md)
 - [Reminders during the repair of a large group](reminders-during-repair.md)
 - [Rolling upgrades](rolling-upgrades.md)
@@ -150,6 +156,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [The systemd unit](systemd-unit.md)
 - [Tokens and namespaces](teams.md)
 - [TLS for the API](tls.md)
+- [Topics follow the namespaces](topics-follow-namespaces.md)
 - [Moves of primaries that do not help](useless-moves.md)
 
 ## Tests and independent checks
@@ -188,6 +195,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [The baseline](baseline.md)
 - [What the bug fixes cost the main job](cost-of-fixes.md)
 - [The gaps outside the steady send](feature-gaps.md)
+- [The full fleet with 0.6.0](fleet-0.6.0.md)
 - [Where a fleet machine's CPU time goes](fleet-cpu.md)
 - [A driver for a run that cannot be repeated](fleet-driver.md)
 - [Starting a fleet](fleet-start.md)

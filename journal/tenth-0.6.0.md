@@ -132,3 +132,17 @@ The fix does not touch the last two rows, so they show how much two runs differ.
 
 - **After the restart of all,** the processes took 3 s to start, and all were admitted after 9 s. The shards became available between 9 and 20 s, on hosts that were 85 to 96% busy. The rest is the catch-up of the members, which competes with new sends.
 - **After the restart of 30%,** the refusals lasted for 28 s. The leader shed datagrams for 12 s, in which it got only a fifth of a core beside the 299 other nodes of its host. So most admissions took 5 to 7 s.
+
+### The leader's share of its host
+
+A second, profile-guided run on other machines had 1,500 segments per shard. It acknowledged only 23% in the 35 s after a restart of all, and 58% in the next 10 s. The guess was the segments, and it was wrong: a young cluster did no better.
+The leader admitted 330 peers a second, in commits that took 2 to 6 s. It is one of 300 processes on four saturated cores, and a profile showed 0.1 cores for it. In the run above, all peers had been admitted before the hosts became saturated.
+
+Full batches suggested the limit of 1,024 admissions per commit, so a build let one commit have up to eight such deltas. Four runs on one set of machines, without link-time optimization, and each with a young cluster:
+
+| Acknowledged in the 20 s from the start; in the next 20 s, % | 1,024 per commit | Up to 8,192 |
+|---|--:|--:|
+| The leader has the niceness of the other nodes | 20; 48 | 14; 41 |
+| The benchmark gives the new leader a niceness lower by 10 | 29; 62 | 40; 66 |
+
+**The larger commits were not kept.** They gain nothing while the leader lacks the CPU time for its handshakes, and one run is too little evidence for the other case.

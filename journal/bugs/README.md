@@ -507,7 +507,9 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1006 | [A shard ignored a peer's waiting calls once 131,072 later ones had passed them](bug-1006-waiting-calls-fall-below-the-floor.md) |
 | 1007 | [One saturated host made a peer's sends to an unrelated group fail](bug-1007-slow-host-pauses-all-groups.md) |
 | 1008 | [A caller with a fixed window was refused when its payloads grew](bug-1008-growing-payloads-count-as-overload.md) |
+| 1009 | [The start of a cluster with many shards is quadratic (open, reduced)](bug-1009-start-of-many-shards-is-quadratic.md) |
 | 1010 | [A namespace's quota turned a failover of 0.5 s into 9 s](bug-1010-quota-prolongs-failover.md) |
+| 1011 | [One unavailable shard kept every expired peer out of the cluster](bug-1011-unavailable-shard-keeps-expired-peers-out.md) |
 | 1012 | [An operation that ended as unknown took effect after its peer's later transient send](bug-1012-unknown-operation-follows-transient-send.md) |
 | 1013 | [Sequences skipped after a step of the wall clock, or a reboot of a minority](bug-1013-sequences-skip-after-clock-step.md) |
 | 1014 | [A peer called itself cut off after 1.8 s, and refused sends that had time left](bug-1014-early-isolation-refuses-sends.md) |
@@ -520,8 +522,9 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1023 | [Absent peers delay the election of a leader](bug-1023-absent-peers-delay-election.md) |
 | 1024 | [The paced verification delays gaps and refusals of cursors](bug-1024-paced-verification-delays-gaps.md) |
 | 1025 | [Silent primaries take the turns of the paced verification](bug-1025-silent-primaries-take-verification-turns.md) |
-| 1026 | [A few members are admitted late after a restart under packet loss (open)](bug-1026-late-readmission-under-packet-loss.md) |
-| 1027 | [After a restart of all nodes, every peer downloads the whole directory (open)](bug-1027-restart-downloads-every-directory.md) |
+| 1026 | [A few members are admitted late after a restart under packet loss](bug-1026-late-readmission-under-packet-loss.md) |
+| 1027 | [After a restart of all nodes, every peer downloads the whole directory](bug-1027-restart-downloads-every-directory.md) |
+| 1028 | [A hung spool stopped a member's group for good](bug-1028-hung-spool-stops-a-group.md) |
 | 1040 | [An idle shard never hands over to a successor that was slow once](bug-1040-idle-shard-never-hands-over.md) |
 | 1101 | [A checkpoint beside a busy large group took gigabytes of memory](bug-1101-busy-record-fills-memory.md) |
 | 1102 | [One offline member of a compact group slowed its shard a hundredfold](bug-1102-trim-visits-owed-removals.md) |
@@ -547,7 +550,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1122 | [A decommission that waited for space kept expired peers out](bug-1122-blocked-decommission-keeps-expired-peers-out.md) |
 | 1123 | [A decommission that waits for space writes 3 MB/s](bug-1123-blocked-decommission-writes-forever.md) |
 | 1124 | [The write-ahead log stopped with up to 255 KiB free](bug-1124-log-stops-before-last-blocks.md) |
-| 1125 | [A failover of three replicas waits for a snapshot (open)](bug-1125-failover-waits-for-snapshot.md) |
+| 1125 | [A failover of three replicas waited for a snapshot](bug-1125-failover-waits-for-snapshot.md) |
 | 1201 | [A short outage of a segment's holders destroys its messages and keys](bug-1201-rebuild-from-dropped-rows.md) |
 | 1202 | [A drain or decommission accepts a holder that runs without storage](bug-1202-last-copy-on-a-peer-without-storage.md) |
 | 1203 | [`peer revoke` bans the holders of last copies](bug-1203-revocation-of-an-absent-holder.md) |
@@ -560,6 +563,11 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1210 | [A drain does not end while commits take a second](bug-1210-slow-commits-delay-removals.md) |
 | 1211 | [A drained node whose disk hangs never exits](bug-1211-drained-node-never-exits.md) |
 | 1212 | [Damage to a block's parity was not noticed, and a repair copied it](bug-1212-damaged-parity-is-copied.md) |
+| 1213 | [Sealed segments never spread to sites that were added later](bug-1213-segments-stay-in-their-first-site.md) |
+| 1214 | [A replica whose disk failed its reads was never replaced](bug-1214-replica-stays-on-unreadable-disk.md) |
+| 1215 | [A repeated release deleted the last copy of a segment](bug-1215-repeated-release-deletes-last-copy.md) |
+| 1216 | [One backup whose reads hung stalled every new copy of its shard](bug-1216-hung-backup-stalls-copies.md) |
+| 1217 | [On slow disks, a shard with archived members got no new replica](bug-1217-snapshot-with-slow-reads.md) |
 | 1301 | [A member's node or an edge delivers a deleted value once its key has been replaced](bug-1301-replaced-value-unmasked.md) |
 | 1302 | [With 64 or more slow members, a relay's crash loses the notice of a deletion](bug-1302-lost-deletion-notice.md) |
 | 1303 | [Deleting a key's current value gives followers different states at one sequence](bug-1303-deleted-value-splits-state.md) |
@@ -573,6 +581,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1311 | [An embedded subscription delivers a deleted payload that the program has not received yet](bug-1311-embedded-queue-keeps-payload.md) |
 | 1312 | [A slow MQTT subscriber gets a deleted retained value](bug-1312-deleted-value-waits-at-edge.md) |
 | 1313 | [Nothing sealed is erased while one of three disks fails its reads](bug-1313-unreadable-disk-stops-erasure.md) |
+| 1314 | [A deleted payload stayed in an undone row of a former primary](bug-1314-undone-row-keeps-payload.md) |
 | 1401 | [A rehearsal replaced and deleted the live cluster's backups](bug-1401-rehearsal-replaces-live-backups.md) |
 | 1402 | [Two backups at once left none that could be restored](bug-1402-concurrent-backups.md) |
 | 1403 | [A backup succeeded over a damaged file, and `--verify` named only the first](bug-1403-backup-over-damaged-file.md) |
@@ -586,16 +595,20 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1411 | [A forced recovery gave up the newest log, on a node that was cut off during the command](bug-1411-forced-recovery-ignores-interrupted-node.md) |
 | 1412 | [The cut-off replicas of a forced shard go on acknowledging (open)](bug-1412-partitioned-replicas-of-forced-shard.md) |
 | 1413 | [After a restore, a revocation hit another team's token](bug-1413-token-ids-recur.md) |
+| 1414 | [A member whose leave was undone got messages without a notice](bug-1414-undone-leave-without-notice.md) |
 | 1415 | [After a secret rotation, a peer that had missed the restore could never join](bug-1415-rotation-locks-out-absent-peer.md) |
 | 1416 | [A whole restore on every host never served](bug-1416-whole-restore-on-every-host.md) |
 | 1417 | [One unanswered S3 request stalled a backup for ten minutes, and then failed it](bug-1417-unanswered-s3-request.md) |
-| 1418 | [Undone segments occupy the former storage nodes' disks after a restore (open)](bug-1418-undone-segments-occupy-disks.md) |
+| 1418 | [Undone segments occupied the former storage nodes' disks after a restore](bug-1418-undone-segments-occupy-disks.md) |
+| 1419 | [A member that returned late after a restore got `expired` instead of `lost`](bug-1419-late-member-gets-expired.md) |
 | 1420 | [A rehearsal sent datagrams to the live cluster](bug-1420-rehearsal-pings-live-cluster.md) |
 | 1421 | [`--keep` never deleted the temporary files of an interrupted backup](bug-1421-temporary-files-stay.md) |
 | 1422 | [A repeated `init` failed after the upgrade if `--segment-copies` was below the write quorum](bug-1422-repeated-init-after-upgrade.md) |
 | 1423 | [A successor revived revoked tokens and kicked users](bug-1423-successor-revives-tokens.md) |
 | 1424 | [A successor undid an activation, and a drain then moved no segments](bug-1424-successor-undoes-activation.md) |
 | 1425 | [A successor undid a home site, and its groups vanished](bug-1425-successor-undoes-home-site.md) |
+| 1427 | [Giving up a backlog ended the memberships of long-absent members (open)](bug-1427-given-up-backlog-ends-memberships.md) |
+| 1428 | [Sequences recurred after restores that look like a restart (partly open)](bug-1428-sequences-recur.md) |
 | 1429 | [A controller that had missed the activation never started with the new release](bug-1429-outdated-controller-log-is-fatal.md) |
 | 1430 | [A restored backup of 0.5.0 told no MQTT session of the restore](bug-1430-restore-keeps-old-protocol-version.md) |
 | 1431 | [A member's later home site hid the groups of a successor from disk copies](bug-1431-member-home-hides-groups.md) |
@@ -604,7 +617,12 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1434 | [A forced recovery gave up an awaited peer that had started meanwhile](bug-1434-forced-recovery-gives-up-started-peer.md) |
 | 1435 | [A successor repeated a kick that it had forgotten](bug-1435-successor-repeats-forgotten-kick.md) |
 | 1436 | [A damaged directory revoked valid tokens in a successor](bug-1436-damaged-directory-revokes-tokens.md) |
-| 1437 | [A forced recovery right after a restart must be repeated](bug-1437-early-recovery-must-be-repeated.md) |
+| 1437 | [A forced recovery right after a restart had to be repeated](bug-1437-early-recovery-must-be-repeated.md) |
+| 1438 | [A second restore revived revoked tokens and kicked users](bug-1438-second-restore-revives-tokens.md) |
+| 1439 | [A restored node started with the live cluster's secret](bug-1439-restored-node-with-old-secret.md) |
+| 1440 | [An undone leave gave no notice while its ack was unconfirmed](bug-1440-undone-leave-without-ack.md) |
+| 1441 | [A purge after a restore hid the `lost` gap](bug-1441-purge-hides-lost-gap.md) |
+| 1442 | [A rehearsal's node that restarts with the live secret takes over a single node](bug-1442-rehearsal-restarts-with-live-secret.md) |
 | 1501 | [A resumed QoS 2 publication completes, and is never saved](bug-1501-resumed-qos-2-publication.md) |
 | 1502 | [An UNSUBSCRIBE or an expiry drops started deliveries, and a pending UNSUBSCRIBE hides gaps](bug-1502-unsubscribe-drops-deliveries.md) |
 | 1503 | [A subscribe that overlaps a `removed` notice is forgotten](bug-1503-subscribe-overlaps-removal.md) |
@@ -627,8 +645,9 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1520 | [One failed thread creation ended key reloads and kicks](bug-1520-failed-thread-ends-key-reloads.md) |
 | 1521 | [A kick missed the token of an issuer whose clock was ahead](bug-1521-kick-misses-fast-issuer.md) |
 | 1522 | [A revoked device kept receiving](bug-1522-revoked-device-keeps-receiving.md) |
-| 1523 | [Users of two tenants with the same `sub` end each other's sessions (open)](bug-1523-tenants-share-sessions.md) |
+| 1523 | [Users of two tenants with the same `sub` end each other's sessions](bug-1523-tenants-share-sessions.md) |
 | 1524 | [`user forget` revives a kicked user's delayed will](bug-1524-forget-revives-will.md) |
+| 1525 | [A change of the namespaces loses messages and wills](bug-1525-namespace-change-loses-messages.md) |
 | 1526 | [A failover restarts a will's delay, and a refused CONNECT cancels the previous will](bug-1526-will-delay-restarts.md) |
 | 1527 | [In MQTT 3.1.1, a later publication overtakes a refused one](bug-1527-refused-publication-overtaken.md) |
 | 1528 | [PUBRELs are out of order after identifiers wrap, and a repetition with a lower expiry is refused](bug-1528-release-order.md) |
@@ -638,6 +657,9 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1532 | [A client's packets panic its connection's task](bug-1532-command-limit-panic.md) |
 | 1533 | [A restore ends sessions that subscribed during the backup, or leaves their memberships](bug-1533-subscribes-during-backup.md) |
 | 1534 | [Subscribes far below the limit of 256 are refused](bug-1534-subscription-count.md) |
+| 1535 | [A new filter gets no retained message of a topic that is being updated](bug-1535-replaced-value-lacks-retain-flag.md) |
+| 1536 | [Valid topics and properties are refused, and smaller faults (one part is open)](bug-1536-valid-topics-and-properties.md) |
+| 1537 | [A P-521 key is loaded, but verifies no token](bug-1537-p-521-verifies-no-token.md) |
 | 1538 | [A retained value precedes the older messages of an ended filter](bug-1538-value-precedes-backlog.md) |
 | 1539 | [A closing packet hides an abandoned connection](bug-1539-closing-packet-hides-abandonment.md) |
 | 1540 | [The claim of an abandoned connection continues](bug-1540-abandoned-claim-continues.md) |
@@ -658,6 +680,19 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1555 | [A will follows a DISCONNECT that is in transit at a takeover](bug-1555-disconnect-in-transit.md) |
 | 1556 | [A closed connection's publication at a paused edge follows a later one (open)](bug-1556-publication-at-a-paused-edge-follows-a-later-one.md) |
 | 1557 | [A small Maximum Packet Size made an MQTT connection panic](bug-1557-small-packet-size-panics.md) |
+| 1558 | [A resumed session at QoS 2 exceeds the Receive Maximum of mqtt.js](bug-1558-held-identifiers-exceed-receive-maximum.md) |
+| 1559 | [`mosquitto_sub` prints each message late after a lost PUBREC](bug-1559-mosquitto-keeps-a-repeated-publish.md) |
+| 1560 | [Raising a filter to QoS 2 loses an unacknowledged delivery](bug-1560-higher-qos-loses-a-delivery.md) |
+| 1561 | [Sessions trust their state after a start from disk images (partly open)](bug-1561-sessions-after-disk-images.md) |
+| 1562 | [A session that 0.5.0 has served ends as unconfirmed](bug-1562-stale-unconfirmed-session.md) |
+| 1563 | [The releases after a restore stall Paho and overrun mqtt.js](bug-1563-releases-stall-stock-clients.md) |
+| 1564 | [A QoS 2 publication is saved twice after its group was created again](bug-1564-repetition-to-a-later-group.md) |
+| 1565 | [The claim of a closed connection continues while its thread is late (open)](bug-1565-claim-of-a-late-thread.md) |
+| 1566 | [The PUBREL of a purged delivery passes that of an earlier one](bug-1566-release-passes-a-repetition.md) |
+| 1567 | [A yielding claim that is delayed erases a later session](bug-1567-delayed-yielding-claim.md) |
+| 1568 | [After a reboot, a repetition without the DUP flag is saved twice](bug-1568-repetition-without-dup.md) |
+| 1569 | [After a reboot, mosquitto_sub repeats a message and lags by one](bug-1569-mosquitto-after-a-reboot.md) |
+| 1570 | [The PUBREL of an oversized repetition passes earlier ones (open)](bug-1570-release-of-an-oversized-repetition.md) |
 | 1601 | [A refused send dropped history](bug-1601-refused-send-drops-history.md) |
 | 1602 | [Lowering `max_bytes` dropped the whole history, or left it above the limit](bug-1602-max-bytes-drops-whole-history.md) |
 | 1603 | [A message was dropped at its last ack, although its group had a history](bug-1603-history-counts-from-send.md) |
@@ -680,14 +715,16 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1704 | [The ack of a later message dropped unprocessed `left` and `joined` events](bug-1704-message-ack-drops-membership-events.md) |
 | 1705 | [Later calls overtake `ack_durably`](bug-1705-later-calls-overtake-durable-ack.md) |
 | 1706 | [An empty CA file selected the default roots, and an absent one ended a client](bug-1706-empty-or-absent-ca-file.md) |
+| 1707 | [Acks are lost behind two invalid ones, and after a timeout](bug-1707-confirmed-acks-are-lost.md) |
 | 1708 | [A refused ack moves a group while its handler runs](bug-1708-refused-ack-moves-group.md) |
+| 1709 | [With a package of 0.4.0 or earlier, a replaced subscriber ends its successor](bug-1709-earlier-package-loses-takeover.md) |
 | 1710 | [A cut-off node refuses a valid new token as `unauthorized`](bug-1710-cut-off-node-calls-token-wrong.md) |
 | 1711 | [One service's catch-up slowed the other services of its node](bug-1711-one-service-slows-the-others.md) |
 | 1712 | [A signal breaks a busy `listen`, and hides the lines that `send --lines` has saved](bug-1712-signals-in-listen-and-send.md) |
 | 1713 | [The clients trust different certificates, and a byte order mark stops a node](bug-1713-clients-trust-different-certificates.md) |
 | 1714 | [An embedded subscription's valid ack is refused (not reproduced)](bug-1714-embedded-ack-is-refused.md) |
 | 1715 | [An embedded subscription's ack removes another prefix's `long_absence`](bug-1715-embedded-long-absence.md) |
-| 1716 | [A half-closed HTTP client's send follows its later one (open)](bug-1716-half-closed-send-follows-later-one.md) |
+| 1716 | [A half-closed HTTP client's send follows its later one](bug-1716-half-closed-send-follows-later-one.md) |
 | 1717 | [Nodes that share a `directory_cache` disturb each other](bug-1717-shared-directory-cache.md) |
 | 1718 | [A pipelined POST before a half-close is refused](bug-1718-pipelined-post-is-refused.md) |
 | 1719 | [`tail` ignores SIGTERM](bug-1719-tail-ignores-sigterm.md) |
@@ -717,3 +754,5 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1811 | [A crash right after a decommission leaves the controllers without a leader](bug-1811-crash-after-a-decommission.md) |
 | 1812 | [The fault tolerance in `status` ignores a full disk](bug-1812-tolerance-counts-full-disks.md) |
 | 1813 | [A revoked token's acks and transient sends take effect after a partition](bug-1813-revoked-token-acks-after-partition.md) |
+| 1814 | [`token revoke` with the token of another cluster revokes a local one](bug-1814-foreign-token-revokes-a-local-one.md) |
+| 1815 | [A recovery that had succeeded was reported as refused](bug-1815-successful-recovery-is-refused.md) |

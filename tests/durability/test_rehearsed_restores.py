@@ -5,8 +5,6 @@ import secrets
 import shutil
 import time
 
-import pytest
-
 from harness import find_delivery_error, get_messages, poll_until, summarize_events, wait_until
 
 GROUPS = [f"room-{index}" for index in range(16)]

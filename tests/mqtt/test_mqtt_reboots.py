@@ -6,8 +6,6 @@ import threading
 import time
 from contextlib import suppress
 
-import pytest
-
 from harness import poll_until, wait_until
 from harness.mqtt import MQTT_PORT, MqttClient, add_edge
 from harness.proxy import shut_down_socket
@@ -44,7 +42,6 @@ def start_proxy(ip, pubrec_dropped):
     return listener.getsockname()[1]
 
 
-@pytest.mark.known_issue(1569, is_intermittent=True)
 def test_mosquitto_subscriber_resumes_after_a_reboot(start_cluster, tmp_path):
     runtime_directory, output_file = tmp_path / "runtime", tmp_path / "output"
     runtime_directory.mkdir()
