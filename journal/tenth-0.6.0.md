@@ -118,9 +118,10 @@ The whole fleet did not run, because the tenth misses the targets for restarts, 
 
 **Question:** Without the snapshots of [1027](bugs/bug-1027-restart-downloads-every-directory.md), how long does the tenth need after a restart of 30% and of all nodes, and what is left? One machine has too few peers for a snapshot to matter.
 
-One run of each build on one set of machines, with link-time optimization and without a profile. The later build ran first, and has only the fix of 1027. Every delivery was right, and none was missing.
+One run of each build on one set of machines, without a profile. The later build ran first, and has only the fix of 1027. Every delivery was right, and none was missing.
+**The runs do not show the fix's own gain.** By mistake, only the later build had link-time optimization. Without it, the fixed build did about as badly as the earlier one on [other machines](#the-leaders-share-of-its-host). Only the tests show that the snapshots are gone.
 
-| Acknowledged, % | f4e3528c | With the fix |
+| Acknowledged, % | f4e3528c | With the fix and link-time optimization |
 |---|--:|--:|
 | 30% restart: in the 10 s from their start; in the next 25 s | 84; 81 | 89; 96.7 |
 | All restart: in the 35 s from their start; in the next 25 s | 33; 74 | 74; 99.9 |
@@ -128,7 +129,7 @@ One run of each build on one set of machines, with link-time optimization and wi
 | Node CPU per send without a fault, µs | 1,249 | 1,050 |
 | Cold start, s | 19 | 29 |
 
-The fix does not touch the last two rows, so they show how much two runs differ. The earlier build also had not recovered from the first restart when the second came.
+The fix does not touch the last two rows. The earlier build also had not recovered from the first restart when the second came.
 
 - **After the restart of all,** the processes took 3 s to start, and all were admitted after 9 s. The shards became available between 9 and 20 s, on hosts that were 85 to 96% busy. The rest is the catch-up of the members, which competes with new sends.
 - **After the restart of 30%,** the refusals lasted for 28 s. The leader shed datagrams for 12 s, in which it got only a fifth of a core beside the 299 other nodes of its host. So most admissions took 5 to 7 s.

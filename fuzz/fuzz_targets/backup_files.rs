@@ -51,5 +51,5 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut restore = std::pin::pin!(restore);
     let result = std::iter::repeat_with(|| restore.as_mut().now_or_never()).flatten().next().unwrap();
     assert!(result.is_ok() || iter_steps(input).next().is_some(), "the unchanged backup fails: {result:?}");
-    drop(listcast_shard::ExportedSnapshot::decode(input));
+    drop(listcast_shard::KnownRecords::default().apply_snapshot(input));
 });

@@ -80,15 +80,16 @@ class RawClient:
         keep_alive_s: int = 0,
         will: tuple[str, str] | None = None,
         receive_maximum: int = 128,
+        max_packet_bytes: int | None = None,
         waits_for_connack: bool = True,
     ) -> None:
         self.socket = socket.create_connection((node.ip, MQTT_PORT), TIMEOUT)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._stream = self.socket.makefile("rb")
         flags = 2 * is_clean | 0x0C * (will is not None)
-        body = encode_string("MQTT") + struct.pack(
-            ">BBHBBIBH", 5, flags, keep_alive_s, 8, 0x11, 600, 0x21, receive_maximum
-        )
+        properties = struct.pack(">BIBH", 0x11, 600, 0x21, receive_maximum)
+        properties += struct.pack(">BI", 0x27, max_packet_bytes) if max_packet_bytes else b""
+        body = encode_string("MQTT") + struct.pack(">BBHB", 5, flags, keep_alive_s, len(properties)) + properties
         body += encode_string(client_id) + (b"\0" + b"".join(map(encode_string, will)) if will else b"")
         self.send_packets(encode_packet(PacketType.CONNECT, body))
         if waits_for_connack:

@@ -132,3 +132,14 @@ def test_paho_keeps_a_session_that_it_has_subscribed_before_the_connack(edge):
     client = MqttClient(edge, "phone", version=3)
     assert client.is_session_present
     client.assert_messages([("orders", "backlog")])
+
+
+@pytest.mark.known_issue(1570, is_intermittent=True)
+def test_release_of_an_oversized_repetition_follows_earlier_ones(edge):
+    client = RawClient(edge, "phone")
+    client.subscribe_filters("orders", qos=2)
+    publish_at_qos_2(edge, "orders", ["short", "long" * 500])
+    packet_ids = [packet.packet_id for packet in client.receive_through(PacketType.PUBLISH, 2, sends_acks=False)]
+    client.close()
+    packets = RawClient(edge, "phone", max_packet_bytes=1000).receive_through(PacketType.PUBREL, 2)
+    assert [packet.packet_id for packet in packets if packet.type == PacketType.PUBREL] == packet_ids
