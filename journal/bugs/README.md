@@ -551,6 +551,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1123 | [A decommission that waits for space writes 3 MB/s](bug-1123-blocked-decommission-writes-forever.md) |
 | 1124 | [The write-ahead log stopped with up to 255 KiB free](bug-1124-log-stops-before-last-blocks.md) |
 | 1125 | [A failover of three replicas waited for a snapshot](bug-1125-failover-waits-for-snapshot.md) |
+| 1126 | [The removal of leased keys fills a disk to its last byte (open)](bug-1126-leased-keys-fill-the-disk.md) |
 | 1201 | [A short outage of a segment's holders destroys its messages and keys](bug-1201-rebuild-from-dropped-rows.md) |
 | 1202 | [A drain or decommission accepts a holder that runs without storage](bug-1202-last-copy-on-a-peer-without-storage.md) |
 | 1203 | [`peer revoke` bans the holders of last copies](bug-1203-revocation-of-an-absent-holder.md) |
@@ -623,6 +624,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1440 | [An undone leave gave no notice while its ack was unconfirmed](bug-1440-undone-leave-without-ack.md) |
 | 1441 | [A purge after a restore hid the `lost` gap](bug-1441-purge-hides-lost-gap.md) |
 | 1442 | [A rehearsal's node that restarts with the live secret takes over a single node](bug-1442-rehearsal-restarts-with-live-secret.md) |
+| 1443 | [A node that has joined a rehearsal stops a single live node (open)](bug-1443-joined-rehearsal-node.md) |
 | 1501 | [A resumed QoS 2 publication completes, and is never saved](bug-1501-resumed-qos-2-publication.md) |
 | 1502 | [An UNSUBSCRIBE or an expiry drops started deliveries, and a pending UNSUBSCRIBE hides gaps](bug-1502-unsubscribe-drops-deliveries.md) |
 | 1503 | [A subscribe that overlaps a `removed` notice is forgotten](bug-1503-subscribe-overlaps-removal.md) |

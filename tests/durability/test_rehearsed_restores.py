@@ -5,6 +5,8 @@ import secrets
 import shutil
 import time
 
+import pytest
+
 from harness import find_delivery_error, get_messages, poll_until, summarize_events, wait_until
 
 GROUPS = [f"room-{index}" for index in range(16)]
@@ -239,3 +241,35 @@ def test_rehearsal_node_that_restarts_with_the_live_secret_leaves_the_live_messa
     assert "the secret is not that of its restore" in node.log_file.read_text()
     status, page = live_node.send_http("GET", "/v1/groups/room/messages?after=0")
     assert (status, len(page.get("messages", []))) == (200, len(saved))
+
+
+@pytest.mark.known_issue(1443, is_intermittent=True)
+def test_node_that_has_joined_a_rehearsal_leaves_the_live_messages(start_cluster):
+    cluster = start_cluster(1, init_arguments=["--replicas=1"])
+    (live_node,), source = cluster.nodes, cluster.directory / "backups"
+    live_node.create_group("room", [live_node], history_ms=3_600_000)
+    live_node.run_command("cluster", "backup", source)
+    saved = live_node.save_messages(["room"], 10)
+    restored_node, joined_node = nodes = [cluster.create_node() for _ in range(2)]
+    for node in nodes:
+        node.secret_file, node.seeds = cluster.directory / "new-secret", [restored_node.address]
+    restored_node.run_command("cluster", "restore", source, "--secret-file", restored_node.secret_file)
+    cluster.start_nodes(nodes)
+    time.sleep(8)
+    cluster.kill_nodes(nodes)
+    joined_node.secret_file, joined_node.seeds = cluster.secret_file, [live_node.address]
+    joined_node.start_process()
+    time.sleep(15)
+
+    def read_history():
+        status, page = live_node.send_http("GET", "/v1/groups/room/messages?after=0")
+        return status, len(page.get("messages", []))
+
+    results = [read_history()]
+    # The operator stops the rehearsal's nodes, and restarts the live one.
+    cluster.kill_nodes(nodes)
+    live_node.stop_process()
+    live_node.start_process()
+    poll_until(live_node.is_ready, 15)
+    results.append(read_history())
+    assert results == [(200, len(saved))] * 2
