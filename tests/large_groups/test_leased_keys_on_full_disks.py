@@ -34,7 +34,7 @@ def fill_groups(stream):
 def test_shard_serves_after_the_end_of_leases_on_a_full_disk(start_cluster):
     arguments = ["--shards=1", "--replicas=1"]
     cluster = start_cluster(1, 1, init_arguments=arguments, is_in_memory=True, disk_mib=DISK_MIB)
-    node, member = cluster.nodes
+    (member,) = cluster.member_nodes
     member.create_group("other", [member])
     with contextlib.closing(Stream(member)) as stream:
         for group in GROUPS:
