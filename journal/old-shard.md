@@ -1,6 +1,6 @@
 # An old shard
 
-**Problem.** Stage 1 bounded the operations of large and old groups one by one. Nothing had run all shapes in one shard, so `bench/old_shard.py` does ([method](../docs/benchmarks.md#an-old-shard)).
+**Problem.** Earlier fixes bounded the operations of large and old groups one by one. Nothing had run all shapes in one shard, so `bench/old_shard.py` does ([method](../docs/benchmarks.md#an-old-shard)).
 
 ## The benchmark's own failures
 

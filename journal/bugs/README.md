@@ -695,6 +695,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1568 | [After a reboot, a repetition without the DUP flag is saved twice](bug-1568-repetition-without-dup.md) |
 | 1569 | [After a reboot, mosquitto_sub repeats a message and lags by one](bug-1569-mosquitto-after-a-reboot.md) |
 | 1570 | [The PUBREL of an oversized repetition passes earlier ones (open)](bug-1570-release-of-an-oversized-repetition.md) |
+| 1571 | [After a reboot, an earlier removal ends a later filter (open)](bug-1571-removal-ends-a-later-filter.md) |
 | 1601 | [A refused send dropped history](bug-1601-refused-send-drops-history.md) |
 | 1602 | [Lowering `max_bytes` dropped the whole history, or left it above the limit](bug-1602-max-bytes-drops-whole-history.md) |
 | 1603 | [A message was dropped at its last ack, although its group had a history](bug-1603-history-counts-from-send.md) |

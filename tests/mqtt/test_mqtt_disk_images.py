@@ -25,7 +25,12 @@ def start_from_images(cluster):
 
 @pytest.mark.parametrize(
     ("is_new", "has_dup_flag"),
-    [(False, False), (False, True), pytest.param(True, False, marks=pytest.mark.known_issue(1561))],
+    [
+        (False, False),
+        (False, True),
+        pytest.param(True, False, marks=pytest.mark.known_issue(1561)),
+        pytest.param(True, True, marks=pytest.mark.known_issue(1561)),
+    ],
 )
 def test_publication_with_an_open_identifier_of_the_image_is_saved_once(cluster, is_new, has_dup_flag):
     edge, publish = cluster.nodes[0], encode_publish("door", "opened", qos=2)

@@ -1,4 +1,4 @@
-"""After a reboot that has lost a PUBREC, `mosquitto_sub` at QoS 2 prints each later message once."""
+"""MQTT sessions continue after a reboot, which empties the runtime directory."""
 
 import socket
 import subprocess
@@ -6,10 +6,14 @@ import threading
 import time
 from contextlib import suppress
 
-from harness import poll_until, wait_until
+import pytest
+
+from harness import poll_until, require, wait_until
 from harness.mqtt import MQTT_PORT, MqttClient, add_edge
 from harness.proxy import shut_down_socket
+from harness.raw_mqtt import PacketType, RawClient, encode_subscribe
 
+GAP_TOPIC = "$listcast/gap"
 PUBREC = 0x50
 
 
@@ -57,7 +61,6 @@ def test_mosquitto_subscriber_resumes_after_a_reboot(start_cluster, tmp_path):
     assert MqttClient(edge, "first").publish("door", "1", qos=2) == 0
     wait_until(pubrec_dropped.is_set, "the PUBREC")
     edge.kill_process()
-    # A reboot empties the runtime directory.
     for marker_file in runtime_directory.glob("*/*"):
         marker_file.unlink()
     edge.start()
@@ -70,3 +73,35 @@ def test_mosquitto_subscriber_resumes_after_a_reboot(start_cluster, tmp_path):
     assert subscriber.poll() is None
     lines = output_file.read_text().splitlines()
     assert [line.split()[1] for line in lines if line.startswith("message ")] == ["1", "2", "3", "4"]
+
+
+@pytest.mark.known_issue(1571, is_intermittent=True)
+def test_subscribe_after_a_reboot_outlasts_an_earlier_removal(start_cluster, tmp_path):
+    """The SUBSCRIBE precedes the ack of the notice `possibly_restored`."""
+    cluster = start_cluster(init_arguments=["--replicas=1"])
+    runtime_directory = tmp_path / "runtime"
+    runtime_directory.mkdir()
+    edge = add_edge(cluster, "--mqtt-anonymous", "--runtime-dir", runtime_directory)
+    edge.create_group("room", [])
+    client = RawClient(edge, "phone")
+    client.subscribe_filters(GAP_TOPIC, "room")
+    client.disconnect()
+    (device_id,) = edge.get_cursors("room")
+    edge.call_route("DELETE", f"/v1/groups/room/members/{device_id}", role="operator")
+    edge.kill_process()
+    for marker_file in runtime_directory.glob("*/*"):
+        marker_file.unlink()
+    edge.start()
+    cluster.wait_until_settled()
+
+    client, filters = RawClient(edge, "phone"), [GAP_TOPIC, "room", *(f"other-{index}" for index in range(8))]
+    client.send_packets(encode_subscribe(filters))
+    packets = client.receive_through(PacketType.SUBACK)
+    require(list(packets[-1].payload) == [1] * len(filters), "a filter was refused")
+    require(MqttClient(edge, "writer").publish("room", "later") == 0, "the publication was refused")
+    client.socket.settimeout(5)
+    try:
+        payloads = client.receive_payloads(1)
+    except TimeoutError:
+        payloads = []
+    assert payloads, f"nothing follows the SUBACK: {packets}"
