@@ -35,3 +35,16 @@ Each makes correct clients pay with a sync or with their availability, for a cli
 tests/exactly_once/test_session_counters.py demands that refusal, and across two restarts that the second request takes effect at most once and gets its own answer.
 
 A tester (a model) showed it again on 0.5.0. In the test, 20 of 24 reused counters were executed. It is a known issue again, and `test_reused_counter_is_refused_for_another_shard_after_restart_of_its_node` is its expected failure. No new option was found.
+
+## Orderly restarts are fixed in 0.6.0
+
+The counters have moved from the member to `Sessions`, which outlives the peer's instances. An orderly stop writes them to `session.counters`, and every later start reads that file.
+It needs neither a sync nor a removal: session IDs never recur, so an old file is only incomplete. The send path does the same work as before, and a stop writes 13 bytes per open counter.
+The tests are `test_reused_counter_is_refused_for_another_shard_after_orderly_restart_of_its_node`, and `session_counter_is_refused_for_a_second_group_also_by_the_next_peer_instance` in crates/connection, which replaces the member's test.
+
+**A crash stays open**, for the counters since the last orderly stop. The expected failure now kills the node. Two more options were worked out:
+
+| Option | Why it was not built |
+|---|---|
+| A ring in a mapped file, which needs no system call | A page fault on a stalled disk would block the event loop of a node that today sends without its disk, and a full one ends the process with SIGBUS. A power loss would still lose it |
+| A shard refuses each retry that it does not know from an earlier process, and the client submits it again under a new session | This alone closes the bug without a write. But packages of 0.5.0 and every raw client would then fail the requests that a crash interrupts, which today succeed |

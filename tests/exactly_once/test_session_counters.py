@@ -1,5 +1,7 @@
 """Another request under a used session counter never gets the first one's answer, and takes effect at most once."""
 
+import signal
+
 import pytest
 
 from harness import Stream, encode_payload
@@ -26,7 +28,7 @@ def test_reused_counter_is_refused_or_takes_effect_once_after_restart_of_its_nod
 
     assert {answer.get("code") for answer in reuse_counters()} == {"invalid_request"}
     for _ in range(2):
-        node.stop_process()
+        node.stop_process(signal.SIGKILL)
         node.start()
         for group, answer in zip(tags, reuse_counters(), strict=True):
             last_sequence = node.get_json(f"/v1/groups/{group}")["last_sequence"]
@@ -34,8 +36,8 @@ def test_reused_counter_is_refused_or_takes_effect_once_after_restart_of_its_nod
     assert node.get_json("/v1/groups/room")["last_sequence"] == SESSION_COUNT
 
 
-@pytest.mark.known_issue(522)
-def test_reused_counter_is_refused_for_another_shard_after_restart_of_its_node(start_cluster):
+def assert_reused_counters_are_refused(start_cluster, signals):
+    """Restarts the node with each of `signals` between the two uses of the counters."""
     (node,) = start_cluster(3, 1).member_nodes
     stream, tags = Stream(node), {}
     stream.require_result("create", group="room")
@@ -43,11 +45,24 @@ def test_reused_counter_is_refused_for_another_shard_after_restart_of_its_node(s
         stream.require_result("create", group=group)
         tags[group] = {"id": stream.require_result("session")["session"], "counter": 1, "floor": 1, "retry": False}
         stream.save_message("room", "first", session=tags[group])
-    node.stop_process()
-    node.start()
+    for signal_number in signals:
+        node.stop_process(signal_number)
+        node.start()
     stream = Stream(node)
     answers = [
         stream.call_operation("send", group=group, payload=encode_payload("second"), session=tag | {"retry": True})
         for group, tag in tags.items()
     ]
     assert [answer for answer in answers if answer["type"] == "result"] == []
+    retries = [stream.save_message("room", "first", session=tag | {"retry": True}) for tag in tags.values()]
+    assert retries == list(range(1, SESSION_COUNT + 1))
+
+
+@pytest.mark.parametrize("second_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_reused_counter_is_refused_for_another_shard_after_orderly_restart_of_its_node(start_cluster, second_signal):
+    assert_reused_counters_are_refused(start_cluster, [signal.SIGTERM, second_signal])
+
+
+@pytest.mark.known_issue(522)
+def test_reused_counter_is_refused_for_another_shard_after_crash_of_its_node(start_cluster):
+    assert_reused_counters_are_refused(start_cluster, [signal.SIGKILL])

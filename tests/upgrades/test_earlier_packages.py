@@ -18,7 +18,7 @@ def connect_earlier_client(source_directory, node, proxy):
     return driver
 
 
-def test_replaced_subscriber_of_earlier_package_does_not_resume(start_cluster, tmp_path):
+def test_successor_resumes_and_replaced_subscriber_of_earlier_package_does_not(start_cluster, tmp_path):
     archive = subprocess.check_output(["git", "archive", RELEASE_0_4_COMMIT, "sdk/python"], cwd=REPOSITORY)
     subprocess.run(["tar", "-x", "-C", tmp_path], input=archive, check=True)
     cluster = start_cluster(3, 1)
@@ -30,14 +30,20 @@ def test_replaced_subscriber_of_earlier_package_does_not_resume(start_cluster, t
         first.call("receive", count=1)
         first_proxy.is_accepting = False
         first_proxy.disconnect()
-        successor = connect_earlier_client(tmp_path, node, successor_proxy)
+        successor = Driver([sys.executable, REPOSITORY / "sdk/python/tools/driver.py"], cluster.start_process)
+        get_result(successor.start_connect(address=successor_proxy.address, token=node.read_token()))
         successor.call("subscribe", takeover=True)
+        successor.call("receive", count=1)
 
         # After the restart, the replaced subscriber reconnects first.
         successor_proxy.is_accepting = False
         cluster.restart_nodes([node])
         first_proxy.is_accepting = True
-        node.save_message("room")
+        sequence = node.save_message("room")
         answer = first.start_call("receive", count=1).result(TIMEOUT)
         assert answer.get("error", {}).get("code") == "invalid_request" and "resume" in str(answer), answer
         assert node.get_metric("stream_subscribers") == 0
+
+        successor_proxy.is_accepting = True
+        (message,) = successor.call("receive_messages", count=1)
+        assert (message["group"], message["sequence"]) == ("room", sequence)

@@ -10,7 +10,7 @@ use crate::window::STALL_TIMEOUT;
 use crate::{ConnectionId, Identity, Protocol, Stream, StreamStatistics};
 use listcast_group::SubscriberId;
 use listcast_peer::Peer;
-use listcast_session::{HandoverRecord, Sessions};
+use listcast_session::{HandoverRecord, SessionCounters, Sessions};
 use listcast_wire::{PeerId, Time};
 use std::{collections::BTreeSet, mem, time::Duration};
 use tungstenite::protocol::frame::coding::CloseCode;
@@ -193,6 +193,11 @@ impl<S: Stream> Dispatcher<S> {
     /// See [`Sessions::restore_handover_record`].
     pub fn restore_handover_record(&mut self, record: HandoverRecord) {
         self.sessions.restore_handover_record(record);
+    }
+
+    /// See [`Sessions::replace_session_counters`].
+    pub fn replace_session_counters(&mut self, counters: SessionCounters) -> SessionCounters {
+        self.sessions.replace_session_counters(counters)
     }
 
     /// See [`Sessions::take_absence_prefixes`].

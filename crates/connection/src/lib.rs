@@ -31,7 +31,9 @@ mod writer;
 
 pub use clients::EventQueue;
 pub use dispatcher::Dispatcher;
-pub use listcast_session::{AbsenceDetector, Ack, AckTable, CaughtUpMark, HandoverRecord, Identity, TokenGrant};
+pub use listcast_session::{
+    AbsenceDetector, Ack, AckTable, CaughtUpMark, HandoverRecord, Identity, SessionCounters, TokenGrant,
+};
 pub use order::{MAX_INPUT_GAP, Presence};
 pub use requests::{create_interrupted_error, is_change, reject_request};
 

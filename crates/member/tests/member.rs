@@ -5,7 +5,7 @@ use listcast_directory::{Change, ClusterSettings, Context, Directory, ShardId};
 use listcast_group::credit::Credit;
 use listcast_group::delivery::FanOut;
 use listcast_group::protocol::{Call, ToMember, ToShard};
-use listcast_group::{ErrorCode, GroupName, Operation, Receipts, Request, Response, SessionId, SessionTag};
+use listcast_group::{GroupName, Operation, Receipts, Request, Response};
 use listcast_member::{Member, MemberOutput};
 use listcast_wire::{DestinationSet, Endpoint, PeerId, PeerIndex, Time};
 use std::time::Duration;
@@ -85,21 +85,6 @@ fn sender_asks_the_primary_for_the_directory_that_its_destinations_need() {
         credit: Credit::INITIAL,
     });
     assert_eq!(harness.member.poll_needed_directory(), Some((PRIMARY, 5)));
-}
-
-#[test]
-fn session_counter_is_refused_for_a_second_group() {
-    let mut harness = Harness::new();
-    let requests =
-        [(1, 2, 0, false), (1, 1, 1, false), (2, 1, 0, false), (1, 1, 0, true), (1, 1, 1, false), (1, 2, 1, true)];
-    for (token, (session_number, counter, group_number, is_refused)) in (0..).zip(requests) {
-        let id = SessionId { incarnation: 1, number: session_number };
-        let session = Some(SessionTag { id, counter, floor: 1, is_retry: token > 2 });
-        let request = Request { session, ..Request::new(get_group(group_number), Operation::Delete) };
-        harness.call_member(|member, context| member.submit_request(context, token, request));
-        let code = harness.member.poll_completion().map(|(_, result)| result.unwrap_err().code);
-        assert_eq!(code, is_refused.then_some(ErrorCode::InvalidRequest), "request {token}");
-    }
 }
 
 #[test]

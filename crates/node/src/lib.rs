@@ -64,6 +64,7 @@ mod rotation;
 mod scheduler_statistics;
 mod secret;
 mod seed_check;
+mod session_counters_file;
 mod settings;
 mod shard_thread;
 mod socket;

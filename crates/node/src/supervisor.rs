@@ -12,6 +12,7 @@ use crate::log_marker::{LogMarker, MarkerEvidence, read_wall_clock};
 use crate::poller::{Poller, Readiness};
 use crate::rotation::Secrets;
 use crate::secret::generate_random_bytes;
+use crate::session_counters_file::{read_session_counters, write_session_counters};
 use crate::socket::Socket;
 use crate::spool::FileSpool;
 use crate::stream::{QueryHandler, SocketStream};
@@ -193,6 +194,7 @@ impl Supervisor {
         if let Some(record) = take_handover_record(&self.data_directory.path) {
             self.dispatcher.restore_handover_record(record);
         }
+        self.dispatcher.replace_session_counters(read_session_counters(&self.data_directory.path).unwrap_or_default());
         let result = self.run_instances(instance).await.and_then(|()| {
             // An abort succeeds regardless, so a `shutdown` after it finds the loss in the inbox.
             if self.dispatcher.has_unreported_ack_error() {
@@ -204,10 +206,14 @@ impl Supervisor {
         if let Err(error) = &result {
             tracing::error!(%error, "the node has stopped");
         }
-        if let Some(record) = self.dispatcher.take_handover_record().filter(|_| !self.inbox.is_abort_requested()) {
+        let record = self.dispatcher.take_handover_record();
+        let counters =
+            Some(self.dispatcher.replace_session_counters(Default::default())).filter(|next| !next.is_empty());
+        if (record.is_some() || counters.is_some()) && !self.inbox.is_abort_requested() {
             let data_directory = self.data_directory.clone();
             let write_record = move || {
-                write_handover_record(&data_directory.path, &record);
+                record.inspect(|record| write_handover_record(&data_directory.path, record));
+                counters.inspect(|counters| write_session_counters(&data_directory.path, counters));
                 Ok(())
             };
             drop(run_blocking(write_record).await);

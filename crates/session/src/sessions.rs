@@ -4,7 +4,7 @@ use crate::absence::{AbsenceDeliveries, AbsenceNotice};
 use crate::handover::{Handover, format_cluster_id};
 use crate::holds::{Holds, has_prefix};
 use crate::subscriptions::{SINK_ID, Subscriptions};
-use crate::{Adapter, Caller, Output, Progress};
+use crate::{Adapter, Caller, Output, Progress, SessionCounters};
 use listcast_frames::{Command, MAX_FLUSH_GROUP_COUNT, Reply, refuse_invalid};
 use listcast_group::{ABSENCE_ACK_GROUP, ErrorCode, EventId, GroupName, Operation, OperationError, Request, Sequence};
 use listcast_peer::{AckSource, Notice, Peer};
@@ -71,6 +71,7 @@ pub struct Sessions {
     pub(crate) startup_groups: FxHashSet<GroupName>,
     pub(crate) holds: Holds,
     pub(crate) handover: Handover,
+    session_counters: SessionCounters,
     last_token: u64,
     /// The pending flushes that cover more groups than their callers may know of, so their errors must name none.
     restricted_flushes: FxHashSet<u64>,
@@ -162,6 +163,7 @@ impl Sessions {
             }
             return self.start_flush(peer, now, request.timeout, Some(&[])).map(Progress::Pending);
         }
+        self.session_counters.record_request(&request)?;
         let (token, acknowledged_group) = (self.allocate_token(), ack.map(|_| request.group.clone()));
         peer.submit_request(now, token, request);
         if let Some((group, (sequence, event_id))) = acknowledged_group.zip(ack) {
@@ -342,6 +344,11 @@ impl Sessions {
         }
         self.handover.take_over(peer, std::mem::take(&mut self.holds).into_holders());
         (self.lifecycle, self.startup_groups, self.restricted_flushes) = Default::default();
+    }
+
+    /// Replaces the counters of the client sessions, and returns the previous ones. A node carries them to its next process.
+    pub fn replace_session_counters(&mut self, counters: SessionCounters) -> SessionCounters {
+        std::mem::replace(&mut self.session_counters, counters)
     }
 
     /// Returns the counters.

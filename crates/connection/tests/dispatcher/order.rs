@@ -172,3 +172,30 @@ fn resumed_takeover_replaces_only_subscriptions_that_have_started_earlier() {
         assert_eq!(node.call(&client, json!({"op": "subscribe", "start_id": start_id}))["type"], expected_type);
     }
 }
+
+#[test]
+fn session_counter_is_refused_for_a_second_group_also_by_the_next_peer_instance() {
+    let mut node = Node::start();
+    let sessions = [(); 2].map(|()| node.call_ok(json!({"op": "hello"}))["session"].clone());
+    let requests = [
+        (0, 2, "a", false),
+        (0, 1, "b", false),
+        (1, 1, "a", false),
+        (0, 1, "a", true),
+        (0, 1, "b", false),
+        (0, 2, "b", true),
+    ];
+    ["a", "b"].into_iter().for_each(|group| node.create_group(group, 0));
+    for (index, (session_index, counter, group, is_refused)) in requests.into_iter().enumerate() {
+        if index == 5 {
+            node.restart_peer();
+            node.run_for(10 * SECOND);
+        }
+        let (client, mut send) = (node.connect(), create_send(group));
+        send["session"] = json!({"id": sessions[session_index], "counter": counter, "floor": 1, "retry": index > 2});
+        // The only shard would refuse the same requests, so it must not answer those.
+        node.is_disk_stalled = is_refused;
+        let answer = node.call(&client, send);
+        assert_eq!(answer["code"].as_str(), is_refused.then_some("invalid_request"), "request {index}: {answer}");
+    }
+}

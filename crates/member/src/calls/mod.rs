@@ -10,7 +10,6 @@ mod fan_out_pauses;
 mod latency_window;
 mod overload_log;
 mod pending;
-mod session_counters;
 mod silence;
 #[cfg(test)]
 mod tests;
@@ -138,7 +137,6 @@ pub(crate) struct Calls {
     has_seen_overload: bool,
     refusal_lines: LineLimiter,
     slow_call_lines: LineLimiter,
-    session_counters: session_counters::SessionCounters,
     ack_barriers: ack_barriers::AckBarriers,
     pub transients: transients::TransientSends,
     pub completions: VecDeque<(u64, Result<Response, OperationError>)>,
@@ -150,8 +148,7 @@ impl Calls {
         let (group, size) = (request.group.clone(), get_request_size(&request));
         let find_shard = || context.directory.find_group_shard(&group);
         let shard = self.queues.get(&group).map_or_else(find_shard, |queue| queue.shard);
-        let result = self.check_request(context, shard, &request);
-        if let Err(error) = result.and_then(|()| self.session_counters.record_request(&request)) {
+        if let Err(error) = self.check_request(context, shard, &request) {
             return self.completions.push_back((token, Err(error)));
         }
         if self.windows.len() == self.windows.capacity() {

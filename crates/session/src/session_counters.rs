@@ -3,19 +3,26 @@
 use listcast_group::{
     MAX_SESSION_CALL_COUNT, MAX_SESSION_COUNT, OperationError, Refusal, RefusalReason, Request, SessionId,
 };
+use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 /// The counters from the session's floor on, in order, each with the hash of its group. Groups with equal hashes are in
 /// one shard, which tells them apart.
 type Counters = VecDeque<(u64, u64)>;
 
-/// Least recently used first.
-#[derive(Default)]
-pub(super) struct SessionCounters(VecDeque<(SessionId, Counters)>);
+/// The counters of the client sessions, least recently used first. They stay true for good, because no session ID recurs,
+/// so a later process may start with those of any earlier one.
+#[derive(Default, Serialize, Deserialize)]
+pub struct SessionCounters(VecDeque<(SessionId, Counters)>);
 
 impl SessionCounters {
+    /// Returns whether no request has had a session.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Records the session counter of `request`, unless a request for another group has used it.
-    pub fn record_request(&mut self, request: &Request) -> Result<(), OperationError> {
+    pub(crate) fn record_request(&mut self, request: &Request) -> Result<(), OperationError> {
         let Some(tag) = request.session.filter(|_| !request.operation.is_repeatable()) else { return Ok(()) };
         let index = self.0.iter().rposition(|(id, _)| *id == tag.id);
         let session = index.and_then(|index| self.0.remove(index)).unwrap_or((tag.id, Counters::new()));
