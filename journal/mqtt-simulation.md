@@ -32,7 +32,7 @@ The random workload of edge-only devices is gone. Their checker still judges the
 
 ### Wrong guesses
 
-- A notice `removed` can precede the SUBACK of a filter that it has ended, because that SUBACK waits for other filters of its packet. A client that subscribes again is right in both orders.
+- A notice `removed` can precede the SUBACK of a filter that it has ended, because that SUBACK waits for other filters of its packet. That was taken for harmless, and became [1571](bugs/bug-1571-removal-ends-a-later-filter.md).
 - A repeated SUBSCRIBE moves the retained values that are still due to its own position.
 - A client of MQTT 3.1.1 whose own backlog fills a group's `max_bytes` is closed at each repetition of its publication, before it gets a delivery. No promise covers that, so the workload lifts the limit at its end.
 - A delivery at QoS 2 whose filter is revoked gets its PUBREL only on the next connection. The checker demands one only for a message that is still owed.
@@ -42,7 +42,7 @@ The random workload of edge-only devices is gone. Their checker still judges the
 ## What it has found
 
 [1564](bugs/bug-1564-repetition-to-a-later-group.md), [1565](bugs/bug-1565-claim-of-a-late-thread.md) and [1566](bugs/bug-1566-release-passes-a-repetition.md). It also showed that
-[1556](bugs/bug-1556-publication-at-a-paused-edge-follows-a-later-one.md) can save a publication at QoS 2 twice, and erase a session without filters. The checker's exceptions have the numbers of their bugs.
+[1556](bugs/bug-1556-publication-at-a-paused-edge-follows-a-later-one.md) can save a publication at QoS 2 twice, and erase a session without filters. Only 1556 still has an exception in the checker. It applies if the next connection starts within 10 ms and the claim's transit time after the close.
 Clients neither pipeline nor block their acks before protocol version 6, which those fixes need.
 
 ## Mutants

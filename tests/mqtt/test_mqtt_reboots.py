@@ -1,5 +1,6 @@
 """MQTT sessions continue after a reboot, which empties the runtime directory."""
 
+import json
 import socket
 import subprocess
 import threading
@@ -75,7 +76,6 @@ def test_mosquitto_subscriber_resumes_after_a_reboot(start_cluster, tmp_path):
     assert [line.split()[1] for line in lines if line.startswith("message ")] == ["1", "2", "3", "4"]
 
 
-@pytest.mark.known_issue(1571, is_intermittent=True)
 def test_subscribe_after_a_reboot_outlasts_an_earlier_removal(start_cluster, tmp_path):
     """The SUBSCRIBE precedes the ack of the notice `possibly_restored`."""
     cluster = start_cluster(init_arguments=["--replicas=1"])
@@ -99,9 +99,7 @@ def test_subscribe_after_a_reboot_outlasts_an_earlier_removal(start_cluster, tmp
     packets = client.receive_through(PacketType.SUBACK)
     require(list(packets[-1].payload) == [1] * len(filters), "a filter was refused")
     require(MqttClient(edge, "writer").publish("room", "later") == 0, "the publication was refused")
-    client.socket.settimeout(5)
-    try:
-        payloads = client.receive_payloads(1)
-    except TimeoutError:
-        payloads = []
-    assert payloads, f"nothing follows the SUBACK: {packets}"
+    payloads = [packet.payload.decode() for packet in packets if packet.type == PacketType.PUBLISH]
+    payloads += client.receive_payloads(3 - len(payloads))
+    assert [json.loads(notice)["reason"] for notice in payloads[:2]] == ["possibly_restored", "removed"]
+    assert payloads[2] == "later"

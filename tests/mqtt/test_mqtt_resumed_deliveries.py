@@ -134,7 +134,6 @@ def test_paho_keeps_a_session_that_it_has_subscribed_before_the_connack(edge):
     client.assert_messages([("orders", "backlog")])
 
 
-@pytest.mark.known_issue(1570, is_intermittent=True)
 def test_release_of_an_oversized_repetition_follows_earlier_ones(edge):
     client = RawClient(edge, "phone")
     client.subscribe_filters("orders", qos=2)

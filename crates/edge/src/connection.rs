@@ -126,6 +126,9 @@ struct PendingClaim {
     may_end_filters: bool,
     /// [`crate::ConnectOptions::age`], and when that was given.
     age: (Duration, Time),
+    needs_confirmation: bool,
+    /// The epoch that waits for [`DeviceCommand::ConfirmClaim`], and whether it was recent.
+    unconfirmed_epoch: Option<(Epoch, bool)>,
 }
 
 struct Closing {
@@ -212,7 +215,7 @@ impl Connection {
         context: &Context,
         shared: &mut Shared,
         (terms, scope): (SessionTerms, Option<Box<SessionScope>>),
-        timeout: Duration,
+        (timeout, needs_confirmation): (Duration, bool),
         (is_yielding, age): (bool, Duration),
     ) {
         self.is_durable = terms.expiry_millis > 0;
@@ -230,6 +233,8 @@ impl Connection {
             first_epoch,
             may_end_filters: true,
             age: (age, context.now),
+            needs_confirmation,
+            unconfirmed_epoch: None,
         };
         self.claim = Some(claim.into());
         self.request_epoch(context, shared);
@@ -264,7 +269,7 @@ impl Connection {
         let action = DeviceAction::ConditionalClaim { owner, terms, waits_for_release, yield_terms, scope };
         let operation = Operation::Device(DeviceCall { device: self.identity.device, epoch, action }.into());
         shared.outbox.start_call(Caller::Connection(self.id), &self.identity.session, operation, false);
-        (self.attach_id, self.call) = (None, Some(ConnectionCall::Claim));
+        self.call = Some(ConnectionCall::Claim);
     }
 
     pub fn request_release(&self, shared: &mut Shared) {
@@ -355,6 +360,11 @@ impl Connection {
             DeviceCommand::YieldClaim { may_end_filters } => {
                 if let Some(claim) = &mut self.claim {
                     (claim.is_yielding, claim.may_end_filters) = (true, may_end_filters);
+                }
+            }
+            DeviceCommand::ConfirmClaim => {
+                if let Some(epoch) = self.claim.as_mut().and_then(|claim| claim.unconfirmed_epoch.take()) {
+                    self.send_conditional_claim(context, shared, epoch);
                 }
             }
             DeviceCommand::StartDeliveries { open_groups, max_held_count } if self.window.is_paused => {
@@ -578,7 +588,14 @@ impl Connection {
         let Attachment { epoch, status, session, is_epoch_recent, .. } = attachment;
         let (name, is_session) = (status.group.clone(), status.group == self.identity.session);
         if self.phase == Phase::Claiming {
-            self.send_conditional_claim(context, shared, (epoch, is_epoch_recent));
+            self.attach_id = None;
+            match self.claim.as_mut().filter(|claim| claim.needs_confirmation) {
+                Some(claim) => {
+                    claim.unconfirmed_epoch = Some((epoch, is_epoch_recent));
+                    self.push_event(shared, DeviceEvent::ClaimPrepared);
+                }
+                None => self.send_conditional_claim(context, shared, (epoch, is_epoch_recent)),
+            }
         } else if epoch > self.identity.epoch || (is_session && epoch < self.identity.epoch) {
             self.handle_takeover(context, shared);
         } else if is_session {

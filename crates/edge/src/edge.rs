@@ -115,6 +115,7 @@ impl Edge {
             takeover_timeout,
             is_yielding,
             age,
+            needs_claim_confirmation,
         } = options;
         self.check_readiness(context)?;
         if !(1..=MAX_WINDOW).contains(&window) {
@@ -138,7 +139,13 @@ impl Edge {
         let terms = SessionTerms { is_clean, expiry_millis, will: will.map(encode_will).transpose()? };
         let id = self.create_connection_id()?;
         let mut connection = Connection::new(id, identity, Window::new(window, is_paused, context.now));
-        connection.start_claim(context, &mut self.shared, (terms, scope), takeover_timeout, (is_yielding, age));
+        connection.start_claim(
+            context,
+            &mut self.shared,
+            (terms, scope),
+            (takeover_timeout, needs_claim_confirmation),
+            (is_yielding, age),
+        );
         self.connections.insert(id, connection.into());
         self.shared.outbox.statistics.connect_count += 1;
         Ok(id)

@@ -3,7 +3,7 @@
 use crate::{DeviceCommand, DeviceEvent, MAX_PENDING_COMMANDS};
 use listcast_group::{ErrorCode, OperationError};
 
-/// Limits the unanswered commands, and holds back those from before the first event, which publications must follow.
+/// Limits the unanswered commands, and holds back those from before the end of the claim, which publications must follow.
 #[derive(Default)]
 pub struct CommandGate {
     unanswered_count: usize,
@@ -22,7 +22,7 @@ impl CommandGate {
             self.unanswered_count += 1;
         }
         let affects_claim = match command {
-            DeviceCommand::YieldClaim { .. } => true,
+            DeviceCommand::YieldClaim { .. } | DeviceCommand::ConfirmClaim => true,
             DeviceCommand::Disconnect { .. } => self.early_commands.is_empty(),
             _ => false,
         };
@@ -35,6 +35,9 @@ impl CommandGate {
 
     /// Must be called when the caller gets `event`. Returns the commands that have waited for it.
     pub fn handle_event(&mut self, event: &DeviceEvent) -> Vec<DeviceCommand> {
+        if matches!(event, DeviceEvent::ClaimPrepared) {
+            return Vec::new();
+        }
         self.has_event = true;
         self.unanswered_count -= usize::from(event.is_answer());
         std::mem::take(&mut self.early_commands)

@@ -85,6 +85,8 @@ pub struct ConnectOptions {
     /// The device has opened the connection at least this long ago. A yielding claim fails if a connection at another edge
     /// has claimed the session since.
     pub age: Duration,
+    /// Whether each attempt to claim the session waits for [`DeviceCommand::ConfirmClaim`]. It needs a `takeover_timeout`.
+    pub needs_claim_confirmation: bool,
 }
 
 impl ConnectOptions {
@@ -101,6 +103,7 @@ impl ConnectOptions {
             takeover_timeout: Duration::ZERO,
             is_yielding: false,
             age: Duration::ZERO,
+            needs_claim_confirmation: false,
         }
     }
 }
@@ -262,6 +265,8 @@ pub enum DeviceCommand {
         /// Whether those requests may end a filter, or shorten the session's expiry.
         may_end_filters: bool,
     },
+    /// Answers [`DeviceEvent::ClaimPrepared`]. If the device had gone by then, a yield or a disconnect must precede it.
+    ConfirmClaim,
     /// Ends the connection after its publications.
     Disconnect {
         /// False if the connection was lost, or the device asks for its will.
@@ -280,6 +285,7 @@ impl DeviceCommand {
                 | Self::StartDeliveries { .. }
                 | Self::DiscardWill
                 | Self::YieldClaim { .. }
+                | Self::ConfirmClaim
                 | Self::Disconnect { .. }
         )
     }
@@ -342,7 +348,10 @@ pub enum Delivery {
 /// What happens to a connection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DeviceEvent {
-    /// The connection owns its session. It is the first event, unless the connection fails.
+    /// The edge has read the session's epoch. If the device is still there afterwards, that is not the epoch of its next
+    /// connection. See [`ConnectOptions::needs_claim_confirmation`].
+    ClaimPrepared,
+    /// The connection owns its session. Only [`Self::ClaimPrepared`] precedes it.
     Connected {
         /// The ID under which the session is a member and a sender.
         device: PeerId,
@@ -386,7 +395,8 @@ impl DeviceEvent {
     pub fn is_answer(&self) -> bool {
         !matches!(
             self,
-            Self::Connected { .. }
+            Self::ClaimPrepared
+                | Self::Connected { .. }
                 | Self::Delivery(..)
                 | Self::Deleted(_)
                 | Self::RepetitionsEnded(_)

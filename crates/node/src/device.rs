@@ -88,8 +88,8 @@ impl Node {
 }
 
 impl Device {
-    /// Enqueues `command`, which starts after [`Self::recv`] has returned the first event. A disconnect that follows no
-    /// other command starts at once, and so ends the claim. [`DeviceCommand::YieldClaim`] does not wait either.
+    /// Enqueues `command`, which starts after [`Self::recv`] has returned [`DeviceEvent::Connected`]. A disconnect that
+    /// follows no other command starts at once, and so ends the claim. The commands for the claim do not wait either.
     ///
     /// Fails as `overloaded` if it has an answer, and [`Self::recv`] has yet to return those of
     /// [`listcast_edge::MAX_PENDING_COMMANDS`] earlier ones.

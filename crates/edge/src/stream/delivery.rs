@@ -170,19 +170,25 @@ impl Stream {
         let limit = self.value_reads.front().map_or(limit, |read| limit.min(read.get_last_sequence()));
         let had_due_values = self.has_due_values();
         while let Some((through, delivery)) = self.find_next_delivery(link, limit) {
+            if let Some(Delivery::Removed { last_sequence }) = delivery
+                && (self.has_room(link) || self.can_store_removal(link))
+            {
+                self.changes.front_mut().into_iter().for_each(PendingChange::restart);
+                self.value_reads.clear();
+                self.raise_cursor(link, 0);
+                if self.has_room(link) {
+                    self.removal = Removal::Delivered(last_sequence);
+                    self.push_delivery(link, Delivery::Removed { last_sequence });
+                } else {
+                    self.store_removal(link, last_sequence);
+                }
+                return true;
+            }
             if delivery.is_some() && !self.has_room(link) {
                 self.wait_for_window(link);
                 break;
             }
             self.delivered = through;
-            if let Some(notice @ Delivery::Removed { last_sequence }) = delivery {
-                self.removal = Removal::Delivered(last_sequence);
-                self.changes.front_mut().into_iter().for_each(PendingChange::restart);
-                self.value_reads.clear();
-                self.raise_cursor(link, 0);
-                self.push_delivery(link, notice);
-                return true;
-            }
             delivery.into_iter().for_each(|delivery| self.push_delivery(link, delivery));
         }
         self.raise_cursor(link, 0);

@@ -287,6 +287,18 @@ impl Stream {
         self.removal != Removal::None && self.find_stored_removal().is_none()
     }
 
+    /// Replaces the filters by the notice of their removal, which then ends no filter that is added later.
+    fn store_removal(&mut self, link: &mut Link, last_sequence: Option<Sequence>) {
+        let end = Some(FilterEnd::Removed(last_sequence));
+        let notice = Filter { pattern: String::new(), options: 0, first_sequence: 1, end, value_boundary: None };
+        self.replace_filters(link, |_| false, vec![notice]);
+    }
+
+    /// Returns whether a pending change can store a notice for which the window has no room.
+    fn can_store_removal(&self, link: &Link) -> bool {
+        !self.changes.is_empty() && self.find_stored_removal().is_none() && link.context.directory.is_version_6_active()
+    }
+
     /// Returns whether it has taken a step. A change does not wait for the notice's ack, but stores the notice instead.
     fn continue_removal(&mut self, link: &mut Link) -> bool {
         match (self.removal, self.find_stored_removal()) {
@@ -301,10 +313,7 @@ impl Stream {
             (Removal::Delivered(last_sequence), None)
                 if !self.changes.is_empty() && link.context.directory.is_version_6_active() =>
             {
-                let end = Some(FilterEnd::Removed(last_sequence));
-                let notice =
-                    Filter { pattern: String::new(), options: 0, first_sequence: 1, end, value_boundary: None };
-                self.replace_filters(link, |_| false, vec![notice]);
+                self.store_removal(link, last_sequence);
             }
             (Removal::None, Some(last_sequence)) if link.is_serving => {
                 if !self.has_room(link) {

@@ -150,10 +150,12 @@ impl Stream {
                 self.call_group(link, StreamCall::Join, create_join(link, creates_group, false));
             }
             (None, _) => {
-                // The notice of a removal would end the new filter too, so it goes first unless it waits for the device.
+                // The notice of a removal would end the new filter too, so it goes first unless it waits for the device
+                // to take earlier messages.
                 if !(self.has_current_status(link) && self.is_membership_open()) {
                     let has_step = self.deliver_through(link, Sequence::MAX);
-                    if has_step || (self.unacknowledged_count == 0 && !self.is_blocked) {
+                    let is_attaching = link.window.is_paused && !self.has_current_status(link);
+                    if has_step || is_attaching || (self.unacknowledged_count == 0 && !self.is_blocked) {
                         return has_step;
                     }
                 }

@@ -51,6 +51,14 @@ impl<S: Socket> Client<S> {
         {
             connection.handle_event(now, event);
         }
+        if connection.needs_presence_check() {
+            match link.check_presence(context, now, &mut connection.codec.input) {
+                None => connection.close(now, None),
+                Some(true) => connection.handle_early_end(link.get_claim_deadline(), link.socket.is_ended()),
+                Some(false) => {}
+            }
+            connection.confirm_claim();
+        }
         connection.decode_input(now);
         let has_progress = self.read_input(context, now);
         let Self { link, connection, .. } = self;

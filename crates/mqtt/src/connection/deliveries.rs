@@ -34,7 +34,7 @@ enum Progress {
 pub(super) struct Window {
     acknowledged_id: DeliveryId,
     deliveries: VecDeque<Progress>,
-    /// The later ones, which wait for room in the output, or for an identifier.
+    /// The later ones, which wait for room in the output, for an identifier, or for a SUBACK.
     unsent: VecDeque<(GroupName, Delivery)>,
     /// The connection's identifiers at QoS 1, once it has reserved them.
     first_packet_id: Option<NonZeroU16>,
@@ -126,6 +126,14 @@ impl Connection {
             && self.has_output_room()
             && let Some((group, delivery)) = self.window.unsent.pop_front()
         {
+            // A SUBACK after the notice would confirm a filter that the removal has ended. Before protocol version 6, a
+            // subscribe may wait for the notice's ack.
+            if matches!(delivery, Delivery::Removed { .. })
+                && self.policy.is_version_6_active
+                && self.requests.has_pending_suback(group.get_hash())
+            {
+                return self.window.unsent.push_front((group, delivery));
+            }
             let options = match &delivery {
                 Delivery::Message(_, options) => &options[..],
                 Delivery::Value(_, options) => std::slice::from_ref(options),
@@ -258,7 +266,8 @@ impl Connection {
                 self.exchanges.cancel_delivery(packet_id)
             }
             Progress::AwaitsCompletion(packet_id) if !is_sent => {
-                self.handle_received(PublishAck { packet_id, ..<_>::default() })
+                let packet_ids = self.exchanges.abandon_repetition(packet_id);
+                self.send_releases(packet_ids);
             }
             _ => {}
         }

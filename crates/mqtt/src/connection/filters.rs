@@ -181,12 +181,14 @@ impl Connection {
             };
             let target = self.check_subscribe(&filter).and_then(|()| self.find_filter_target(&filter));
             if let Some(parent) = self.find_parent_target(&filter).filter(|_| target.is_ok()) {
-                self.requests
-                    .push_request(Request::ParentSubscribe, Ok(create_command(parent, FilterOptions::IS_PARENT)));
+                let request = Request::ParentSubscribe { group_hash: parent.group.get_hash() };
+                self.requests.push_request(request, Ok(create_command(parent, FilterOptions::IS_PARENT)));
             }
+            let group_hash = target.as_ref().ok().map(|target| target.group.get_hash());
             let command = target.map(|target| create_command(target, 0));
             let packet_id = (index + 1 == count).then_some(packet.packet_id);
-            let request = Request::Subscribe { packet_id, qos: options.qos, is_gap_topic: filter == GAP_TOPIC };
+            let request =
+                Request::Subscribe { packet_id, qos: options.qos, is_gap_topic: filter == GAP_TOPIC, group_hash };
             self.requests.push_request(request, command);
         }
         self.write_answers(now);

@@ -66,6 +66,7 @@ impl Handshake {
             takeover_timeout: TAKEOVER_TIMEOUT,
             is_yielding: false,
             age: Duration::ZERO,
+            needs_claim_confirmation: true,
         };
         let retention_seconds = u32::try_from(policy.retention.as_secs()).unwrap_or(u32::MAX);
         let answer = ConnectAck {

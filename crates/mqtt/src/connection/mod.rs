@@ -208,6 +208,8 @@ impl Connection {
                 answer: *answer,
                 deadline: now + CLAIM_TIMEOUT,
                 is_input_scanned: false,
+                needs_presence_check: false,
+                needs_confirmation: false,
                 is_loaded: false,
                 end_cause: None,
             })),
@@ -285,6 +287,18 @@ impl Connection {
     /// Returns whether the connection has yet to send its CONNACK.
     pub fn is_claiming(&self) -> bool {
         matches!(self.phase, Phase::Claiming(_))
+    }
+
+    /// Returns whether the claim waits for [`Self::confirm_claim`].
+    pub fn needs_presence_check(&self) -> bool {
+        matches!(&self.phase, Phase::Claiming(claim) if claim.needs_presence_check)
+    }
+
+    /// Continues the claim. The caller has just checked the socket, and has reported any end of it.
+    pub fn confirm_claim(&mut self) {
+        if let Phase::Claiming(claim) = &mut self.phase {
+            claim.needs_confirmation = std::mem::take(&mut claim.needs_presence_check);
+        }
     }
 
     /// Shortens the time for the claim and makes it yield, because the client may have closed the connection, and may soon have a later one.
@@ -442,6 +456,11 @@ impl Connection {
         }
         self.unanswered_command_count -= usize::from(event.is_answer());
         match event {
+            DeviceEvent::ClaimPrepared => {
+                if let Phase::Claiming(claim) = &mut self.phase {
+                    claim.needs_presence_check = true;
+                }
+            }
             DeviceEvent::Connected { device, subscriptions, state, is_restored, may_be_restored } => {
                 self.device = device;
                 self.load_session(subscriptions, &state, is_restored, may_be_restored);
@@ -480,6 +499,12 @@ impl Connection {
         let ack = self.window.poll_ack(self.codec.output.is_empty() && self.held_bytes == 0).map(DeviceCommand::Ack);
         let command = ack
             .or_else(|| self.pending_yield.take().map(|may_end_filters| DeviceCommand::YieldClaim { may_end_filters }))
+            .or_else(|| match &mut self.phase {
+                Phase::Claiming(claim) => {
+                    std::mem::take(&mut claim.needs_confirmation).then_some(DeviceCommand::ConfirmClaim)
+                }
+                _ => None,
+            })
             .or_else(|| std::mem::take(&mut self.needs_start).then(|| self.create_start_command()))
             .or_else(|| std::mem::take(&mut self.needs_will_discard).then_some(DeviceCommand::DiscardWill))
             .or_else(|| (self.unanswered_command_count < MAX_PENDING_COMMANDS).then(|| self.poll_request()).flatten())

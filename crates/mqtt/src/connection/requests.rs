@@ -45,15 +45,29 @@ pub(super) enum Request {
         packet_id: Option<NonZeroU16>,
         qos: QoS,
         is_gap_topic: bool,
+        /// It is `None` if the filter is invalid or not allowed.
+        group_hash: Option<u64>,
     },
     /// The first part of the next request, whose filter also matches the parent of its namespace.
-    ParentSubscribe,
+    ParentSubscribe {
+        group_hash: u64,
+    },
     Unsubscribe {
         packet_id: Option<NonZeroU16>,
         is_gap_topic: bool,
     },
     /// The connection's own request, for which the client gets no answer.
     Internal,
+}
+
+impl Request {
+    fn find_subscribed_group(&self) -> Option<u64> {
+        match *self {
+            Self::Subscribe { group_hash, .. } => group_hash,
+            Self::ParentSubscribe { group_hash } => Some(group_hash),
+            Self::Publish { .. } | Self::Unsubscribe { .. } | Self::Internal => None,
+        }
+    }
 }
 
 enum State {
@@ -78,6 +92,8 @@ pub(super) struct RequestQueue {
     /// The codes of the filters of the packet that is being answered, and the message of the first refusal among them.
     codes: Vec<u8>,
     message: Option<String>,
+    /// The hashes of the groups in which that packet has added filters.
+    subscribed_groups: Vec<u64>,
     /// The refusal of the last [`Request::ParentSubscribe`].
     parent_refusal: Option<Box<Refusal>>,
 }
@@ -97,6 +113,13 @@ impl RequestQueue {
 
     pub fn has_gap_unsubscribe(&self) -> bool {
         self.entries.iter().any(|(request, _)| matches!(request, Request::Unsubscribe { is_gap_topic: true, .. }))
+    }
+
+    /// Returns whether a filter in the group `group_hash` is saved, and its SUBACK waits for other requests.
+    pub fn has_pending_suback(&self, group_hash: u64) -> bool {
+        let mut saved = self.entries.iter().filter(|(_, state)| matches!(state, State::Answered(Ok(_))));
+        self.subscribed_groups.contains(&group_hash)
+            || saved.any(|(request, _)| request.find_subscribed_group() == Some(group_hash))
     }
 
     /// Asks for the session's filters after the earlier requests, unless the last request does.
@@ -195,6 +218,7 @@ impl RequestQueue {
         if let Request::Publish { payload_bytes, .. } = request {
             self.payload_bytes -= payload_bytes;
         }
+        self.subscribed_groups.extend(request.find_subscribed_group().filter(|_| result.is_ok()));
         Some((request, result))
     }
 
@@ -212,6 +236,7 @@ impl RequestQueue {
         self.codes.push(result.as_ref().map_or_else(|refusal| refusal.reason as u8, |&code| code));
         self.message = self.message.take().or(result.err().map(|refusal| refusal.message));
         let packet_id = packet_id?;
+        self.subscribed_groups = Vec::new();
         let convert_code = |code| T::try_from(code).unwrap_or_else(|_| Reason::Unspecified.convert_code());
         Some((packet_id, std::mem::take(&mut self.codes).into_iter().map(convert_code).collect(), self.message.take()))
     }
@@ -314,11 +339,11 @@ impl Connection {
         while let Some((request, result)) = self.requests.pop_answered() {
             let answer = match request {
                 Request::Publish { packet_id, qos, .. } => self.answer_publication(now, packet_id, qos, result),
-                Request::ParentSubscribe => {
+                Request::ParentSubscribe { .. } => {
                     self.requests.parent_refusal = result.err().map(Box::new);
                     None
                 }
-                Request::Subscribe { packet_id, qos, is_gap_topic } => {
+                Request::Subscribe { packet_id, qos, is_gap_topic, .. } => {
                     let result = self.requests.parent_refusal.take().map_or(result, |refusal| Err(*refusal));
                     self.is_gap_subscribed |= is_gap_topic && result.is_ok();
                     let fields = self.requests.collect_code(packet_id, result.map(|_| qos.value()));

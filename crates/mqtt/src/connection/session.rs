@@ -17,6 +17,10 @@ pub(super) struct Claim {
     pub deadline: Instant,
     /// Whether the input has been read to its end, and searched for packets that end filters.
     pub is_input_scanned: bool,
+    /// Whether the edge waits for a check of the socket that follows its read of the session's epoch.
+    pub needs_presence_check: bool,
+    /// Whether [`listcast_edge::DeviceCommand::ConfirmClaim`] is due.
+    pub needs_confirmation: bool,
     /// Whether the device has its session. The CONNACK then waits for the revocations.
     pub is_loaded: bool,
     /// Why the session ends after the CONNACK.

@@ -324,6 +324,12 @@ impl<Output> Exchanges<Output> {
         self.abandon_deliveries(|delivery| delivery.group == group && delivery.sequence > sequence)
     }
 
+    /// The same, for the `id` from [`Self::resume_delivery`], whose PUBLISH has not been sent.
+    pub fn abandon_repetition(&mut self, id: NonZeroU16) -> Vec<NonZeroU16> {
+        self.abandoned_ids.push(id);
+        self.release_abandoned_ids()
+    }
+
     fn abandon_deliveries(&mut self, is_abandoned: impl Fn(&OpenDelivery) -> bool) -> Vec<NonZeroU16> {
         let is_selected = |id: &mut NonZeroU16| self.state.deliveries.get(id).is_some_and(&is_abandoned);
         self.abandoned_ids.extend(self.inherited_ids.extract_if(.., is_selected));

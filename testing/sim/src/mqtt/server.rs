@@ -103,10 +103,6 @@ impl Server {
         }
     }
 
-    pub fn has_claim(&self) -> bool {
-        self.tasks.values().any(|task| matches!(task, Task::Running(client) if client.connection.is_claiming()))
-    }
-
     pub fn handle_event(&mut self, recorder: &mut Recorder, id: ConnectionId, event: DeviceEvent) {
         let Some(&number) = self.numbers.get(&id) else { return };
         recorder.record_item(number, MqttItem::Event(event.clone()));

@@ -163,7 +163,7 @@ impl Simulation {
         workload.last_number += 1;
         (has_long_retention && workload.has_groups && random.random()).then(|| LastWill {
             qos: choose_value(random, &QOS_LEVELS),
-            retain: false,
+            retain: random.random_bool(0.3),
             topic: format!("{PERMANENT_GROUP}/will").into(),
             message: format_payload(workload.last_number, 0),
             will_delay_interval_sec: choose_value(random, &[None, None, Some(2), Some(5)]).filter(|_| !is_version_3),
@@ -210,9 +210,7 @@ impl Simulation {
     }
 
     fn draw_server_stall(&mut self, workload: &mut Workload, peer: usize) {
-        // Known issue 1565: the edge would continue a claim meanwhile.
-        let has_claim = self.mqtt.servers.get(&peer).is_some_and(|(_, server)| server.has_claim());
-        if workload.next_stall_time <= self.cluster.now && !has_claim {
+        if workload.next_stall_time <= self.cluster.now {
             let duration = draw_duration(&mut self.mqtt.random, MAX_SERVER_STALL / 32, MAX_SERVER_STALL);
             workload.next_stall_time = self.cluster.now + 3 * duration;
             self.stall_mqtt_server(peer, duration);

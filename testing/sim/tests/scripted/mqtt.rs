@@ -4,11 +4,12 @@ use std::num::NonZeroU16;
 use std::time::Duration;
 
 use listcast_group::Operation;
-use listcast_sim::check::{Promise, Violation};
+use listcast_sim::check::Violation;
 use listcast_sim::history::PeerNumber;
 use listcast_sim::mqtt::packets::{create_publish, create_subscribe, create_unsubscribe, format_payload};
 use listcast_sim::mqtt::{
     ClientNumber, ConnectionNumber, GAP_TOPIC, GROUPS, MqttItem, MqttOptions, PERMANENT_GROUP, Pace,
+    format_session_name,
 };
 use listcast_sim::{RunConfiguration, Simulation};
 use rmqtt_codec::types::Publish;
@@ -487,9 +488,8 @@ fn unacknowledged_message_survives_a_higher_qos() -> TestResult {
     check_promises(&mut simulation)
 }
 
-/// Known issue 1565. With its fix, the checker finds no violation.
 #[test]
-fn claim_continues_while_the_thread_of_its_closed_connection_stalls() -> TestResult {
+fn claim_waits_while_the_thread_of_its_closed_connection_stalls() -> TestResult {
     let mut simulation = start_with_clients(|_| {})?;
     simulation.apply_fault(listcast_sim::Fault::SetDelay(EDGES[0], MILLISECOND * 300))?;
     simulation.connect_mqtt_client(CLIENT, EDGES[0], create_options());
@@ -497,8 +497,22 @@ fn claim_continues_while_the_thread_of_its_closed_connection_stalls() -> TestRes
     simulation.stall_mqtt_server(EDGES[0], SECOND * 2);
     connect(&mut simulation, CLIENT, EDGES[1], create_options())?;
     simulation.advance_time(SECOND * 5)?;
-    let result = listcast_sim::check::check_history(simulation.get_history(), &[]);
-    assert_eq!(result.map_err(|violation| violation.promise), Err(Promise::ConnectionsHold));
+    check_promises(&mut simulation)
+}
+
+#[test]
+fn notice_of_a_removal_follows_the_suback_of_a_filter_that_it_ends() -> TestResult {
+    let mut simulation = start_with_clients(|_| {})?;
+    let connection = connect(&mut simulation, CLIENT, EDGES[0], create_options())?;
+    subscribe(&mut simulation, CLIENT, &[GAP_TOPIC], QoS::AtLeastOnce)?;
+    simulation.stall_mqtt_group(GROUPS[3], SECOND * 3);
+    subscribe(&mut simulation, CLIENT, &[GROUPS[2], GROUPS[3]], QoS::AtLeastOnce)?;
+    let peer = Some(listcast_edge::get_device_id(&format_session_name(CLIENT)));
+    call_group(&mut simulation, GROUPS[2], Operation::Leave { peer })?;
+    simulation.advance_time(SECOND * 4)?;
+    publish(&mut simulation, GROUPS[2], QoS::AtLeastOnce, (1, 0))?;
+    check_promises(&mut simulation)?;
+    assert_eq!(list_topics(&simulation, connection), [GAP_TOPIC]);
     Ok(())
 }
 

@@ -459,10 +459,17 @@ impl<'a> Session<'a> {
             Item::Command(_) if connection.is_disconnecting => {}
             Item::Command(DeviceCommand::Disconnect { .. }) => connection.is_disconnecting = true,
             Item::Command(
-                DeviceCommand::StartDeliveries { .. } | DeviceCommand::DiscardWill | DeviceCommand::YieldClaim { .. },
+                DeviceCommand::StartDeliveries { .. }
+                | DeviceCommand::DiscardWill
+                | DeviceCommand::YieldClaim { .. }
+                | DeviceCommand::ConfirmClaim,
             )
-            | Item::Event(DeviceEvent::ReleaseRequested | DeviceEvent::Deleted(_) | DeviceEvent::RepetitionsEnded(_)) =>
-                {}
+            | Item::Event(
+                DeviceEvent::ClaimPrepared
+                | DeviceEvent::ReleaseRequested
+                | DeviceEvent::Deleted(_)
+                | DeviceEvent::RepetitionsEnded(_),
+            ) => {}
             Item::Command(DeviceCommand::Revoke(..) | DeviceCommand::ListFilters(_)) => {
                 return Promise::CallsEnd.fail("the checker has no model of this command");
             }

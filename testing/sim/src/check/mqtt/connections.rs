@@ -25,8 +25,8 @@ pub struct Summary<'a> {
     pub close_stamp: Option<Stamp>,
     /// When the node has first ended its device.
     pub release_stamp: Option<Stamp>,
-    /// When the node has first told the edge that the client may be gone.
-    pub reaction_stamp: Option<Stamp>,
+    /// When the edge has sent its last attempt to claim the session.
+    pub attempt_stamp: Option<Stamp>,
     pub is_closed_by_node: bool,
     /// The code of the node's DISCONNECT, or of its refusing CONNACK.
     pub end_code: Option<u8>,
@@ -67,7 +67,7 @@ pub fn summarize_connections(history: &MqttHistory) -> Vec<Summary<'_>> {
         disconnect: None,
         close_stamp: None,
         release_stamp: None,
-        reaction_stamp: None,
+        attempt_stamp: None,
         is_closed_by_node: false,
         end_code: None,
         has_lost_input: false,
@@ -81,9 +81,6 @@ pub fn summarize_connections(history: &MqttHistory) -> Vec<Summary<'_>> {
     for &(stamp, number, ref item) in &history.items {
         let summary = &mut summaries[number];
         summary.is_pipelined |= summary.acceptance.is_none() && matches!(item, MqttItem::Sent(_));
-        if let MqttItem::Command(DeviceCommand::YieldClaim { .. } | DeviceCommand::Disconnect { .. }) = item {
-            summary.reaction_stamp.get_or_insert(stamp);
-        }
         match item {
             MqttItem::Received(Packet::ConnectAck(answer)) if answer.reason_code == ConnectAckReason::Success => {
                 summary.acceptance = Some((stamp, answer.session_present));
@@ -102,6 +99,7 @@ pub fn summarize_connections(history: &MqttHistory) -> Vec<Summary<'_>> {
             MqttItem::Event(DeviceEvent::Delivery(.., Delivery::Gap { .. } | Delivery::Removed { .. })) => {
                 summary.has_notice = true
             }
+            MqttItem::Command(DeviceCommand::ConfirmClaim) => summary.attempt_stamp = Some(stamp),
             MqttItem::InputLost => summary.has_lost_input = true,
             MqttItem::Event(DeviceEvent::Connected { .. }) => summary.claim_stamp = Some(stamp),
             &MqttItem::Command(DeviceCommand::Disconnect { discards_will, .. }) if summary.release_stamp.is_none() => {
@@ -141,7 +139,7 @@ fn check_end(log: &Log, number: ConnectionNumber, summary: &Summary) -> Result<(
     };
     // The node takes a client for gone that writes more than it reads before the CONNACK.
     let may_be_dropped = summary.acceptance.is_none() && summary.early_bytes >= MAX_EARLY_PAYLOAD_BYTES;
-    require(is_explained || may_be_dropped || log.has_known_issue_1565(number), Promise::ConnectionsHold, describe_end)
+    require(is_explained || may_be_dropped, Promise::ConnectionsHold, describe_end)
 }
 
 pub fn check_ends(log: &Log) -> Result<(), Violation> {

@@ -145,7 +145,7 @@ impl<'a> Session<'a> {
             return self.advance_sequence(stamp, (group, first, last));
         }
         self.check_received(group, last.unwrap_or(0))?;
-        self.filters.handle_removal(group);
+        self.filters.handle_removal(group, log.has_version_5_rules(self.get_connection().start));
         Ok(())
     }
 
@@ -297,8 +297,6 @@ impl<'a> Session<'a> {
             format!("the started delivery of {sequence} in {group} is not repeated")
         })?;
         let passed = self.inbox.held_ids.values().find(|held| held.0 == group && held.1 < sequence && !held.2);
-        // Known issue 1570: a repetition that is too large without its topic alias gets its PUBREL at once.
-        let passed = passed.filter(|_| !is_too_large);
         require(passed.is_none(), Promise::SendOrder, || {
             format!("the PUBREL of {sequence} precedes that of {passed:?}")
         })

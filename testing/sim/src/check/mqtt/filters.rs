@@ -115,9 +115,11 @@ impl<'a> Filters<'a> {
     }
 
     /// Handles the notice of a removal. It may be late or repeated, so any of the group's filters may still exist.
-    /// It may also precede the SUBACK of a filter that it has ended.
-    pub fn handle_removal(&mut self, group: &str) {
-        for filter in self.iter_mut().filter(|filter| get_group(filter.text) == group) {
+    /// Only with `has_version_5_rules` may it precede the SUBACK of a filter that it has ended.
+    pub fn handle_removal(&mut self, group: &str, has_version_5_rules: bool) {
+        let first_pending = self.subscribes.front().filter(|_| !has_version_5_rules).map(|indexes| indexes.start);
+        let end_index = first_pending.unwrap_or(self.list.len());
+        for filter in self.list[self.first_index..end_index].iter_mut().filter(|next| get_group(next.text) == group) {
             (filter.answer_stamp, filter.end_stamp) = (None, Some(filter.request_stamp));
         }
     }

@@ -18,6 +18,9 @@ use crate::history::{History, Stamp};
 use crate::mqtt::packets::{NUMBER_PROPERTY, parse_payload};
 use crate::mqtt::{ClientNumber, ConnectionNumber, GROUPS, MqttItem, format_session_name};
 
+/// The error of the age that a yielding claim reports, as in `docs/known-issues.md`.
+const INPUT_AGE_PRECISION: Duration = Duration::from_millis(10);
+
 /// A publication, a will, or the send of a peer.
 #[derive(Debug)]
 pub struct Message<'a> {
@@ -110,8 +113,16 @@ impl<'a> Log<'a> {
                 && let Some(number) = parse_payload(&will.message)
             {
                 let message = Message::new(number, &will.topic, &will.message, connection.start);
-                log.messages
-                    .insert(number, Message { qos: will.qos, is_will: true, connection: Some(index), ..message });
+                log.messages.insert(
+                    number,
+                    Message {
+                        qos: will.qos,
+                        is_retained: will.retain,
+                        is_will: true,
+                        connection: Some(index),
+                        ..message
+                    },
+                );
             }
         }
         for call in history.devices.calls.iter().filter(|call| GROUPS.contains(&call.request.group.as_str())) {
@@ -257,31 +268,21 @@ impl<'a> Log<'a> {
     }
 
     /// Returns whether the client of the connection `number` has closed it right behind its packets, and it has got the
-    /// session within their time limit, but after a later connection.
+    /// session after a later connection. That one must have started within [`INPUT_AGE_PRECISION`] and the claim's transit
+    /// time after the close.
     pub fn has_known_issue_1556(&self, number: ConnectionNumber) -> bool {
         let (summary, later) = (&self.connections[number], &self.connections[number + 1..]);
-        let is_overtaken = |claim: Stamp| {
-            let mut successors = later.iter().filter(|next| next.connection.client == summary.connection.client);
-            claim.time - summary.connection.start.time < Duration::from_millis(500)
-                && successors.any(|next| next.claim_stamp.is_some_and(|stamp| stamp < claim))
+        let (None, Some(close), Some(attempt), Some(claim)) =
+            (summary.acceptance, summary.close_stamp, summary.attempt_stamp, summary.claim_stamp)
+        else {
+            return false;
         };
-        summary.acceptance.is_none() && summary.claim_stamp.is_some_and(is_overtaken)
-    }
-
-    /// Returns whether the connection `number` has got the session before a node has noticed, within 100 ms, that its
-    /// client has closed an earlier one without a CONNACK. The edge continues the claim of that one meanwhile.
-    pub fn has_known_issue_1565(&self, number: ConnectionNumber) -> bool {
-        let (summary, earlier) = (&self.connections[number], &self.connections[..number]);
-        let is_noticed_late = |other: &Summary| {
-            other.close_stamp.zip(other.reaction_stamp).zip(summary.claim_stamp).is_some_and(
-                |((close, reaction), claim)| {
-                    claim.time <= reaction.time && reaction.time - close.time < Duration::from_millis(100)
-                },
-            )
-        };
-        earlier.iter().any(|other| {
-            other.connection.client == summary.connection.client && other.acceptance.is_none() && is_noticed_late(other)
-        })
+        let last_start_time = close.time + INPUT_AGE_PRECISION + (claim.time - attempt.time);
+        let mut successors = later.iter().filter(|next| next.connection.client == summary.connection.client);
+        claim.time - summary.connection.start.time < Duration::from_millis(500)
+            && successors.any(|next| {
+                next.connection.start.time <= last_start_time && next.claim_stamp.is_some_and(|stamp| stamp < claim)
+            })
     }
 
     /// Returns whether a connection has started after `stamp` under protocol version 5, which lacks some promises.

@@ -57,7 +57,6 @@ impl<'a> Session<'a> {
             });
         self.may_end_at_gap()
             || may_be_erased
-            || self.iter_connections(first, last).any(|number| log.has_known_issue_1565(number))
             || self.iter_connections(first, last).any(|number| {
                 let connection = connections[number].connection;
                 // A session of MQTT 3.1.1 expires after the cluster's retention period.

@@ -33,7 +33,7 @@ fn check_saved_will(log: &Log, number: ConnectionNumber, will: &Message) -> Resu
         return Ok(());
     }
     // The node may have ended the connection before the DISCONNECT.
-    let may_be_ended = summary.has_fatal_publication || summary.has_notice || log.has_known_issue_1565(number);
+    let may_be_ended = summary.has_fatal_publication || summary.has_notice;
     let is_discarded = has_normal_disconnect(summary) && !summary.has_lost_input && !may_be_ended;
     require(!is_discarded, Promise::NoFalseWill, || describe_will("after a DISCONNECT"))?;
     let first_end = [summary.close_stamp, summary.release_stamp].into_iter().flatten().min();
