@@ -7,8 +7,6 @@ import threading
 import time
 from contextlib import suppress
 
-import pytest
-
 from harness import poll_until, require, wait_until
 from harness.mqtt import MQTT_PORT, MqttClient, add_edge
 from harness.proxy import shut_down_socket
