@@ -260,10 +260,9 @@ impl Leader {
                 }
             }
             (ToController::Suspect { endpoints, answer_delay }, Some(reporter)) => {
-                for suspect in endpoints
-                    .into_iter()
-                    .filter(|&suspect| !self.roll_call.expects_successor(now, suspect, &self.shards))
-                {
+                for suspect in endpoints.into_iter().filter(|&suspect| {
+                    !self.roll_call.expects_successor(now, suspect, &self.draft.directory, &self.shards)
+                }) {
                     self.detector.add_suspicion(now, &self.draft.directory, reporter, suspect, answer_delay);
                 }
             }

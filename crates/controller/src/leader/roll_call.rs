@@ -7,10 +7,10 @@ use super::draft::find_recipient;
 use super::shard_table::ShardTable;
 use crate::ControllerOutput;
 use crate::output::OutputQueue;
-use listcast_directory::Directory;
 use listcast_directory::control::FromController;
-use listcast_wire::{Endpoint, Time};
-use std::collections::BTreeSet;
+use listcast_directory::{Assignment, Directory};
+use listcast_wire::{Endpoint, PeerIndex, Time};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,6 +38,8 @@ pub(super) struct RollCall {
     restart_time: Option<Time>,
     /// The same, of a process with a role in a shard.
     replica_restart_time: Option<Time>,
+    /// The same for each peer with such a role.
+    replica_restart_times: BTreeMap<PeerIndex, Time>,
 }
 
 impl RollCall {
@@ -64,16 +66,30 @@ impl RollCall {
             self.restart_time = Some(now);
             if shards.loads.is_named(predecessor.index) {
                 self.replica_restart_time = Some(now);
+                self.replica_restart_times.insert(predecessor.index, now);
             }
         }
     }
 
     /// Returns whether `suspect` is probably about to be replaced. Its investigation would only delay the admissions.
-    /// A shard waits for its replica, so that is expected only while other replicas return.
-    pub fn expects_successor(&self, now: Time, suspect: Endpoint, shards: &ShardTable) -> bool {
+    /// A replica is expected only while other replicas return, and only until a shard lacks nothing but its failover.
+    pub fn expects_successor(&self, now: Time, suspect: Endpoint, directory: &Directory, shards: &ShardTable) -> bool {
         let restart_time =
             if shards.loads.is_named(suspect.index) { self.replica_restart_time } else { self.restart_time };
-        restart_time.is_some_and(|time| now - time < RESTART_TIMEOUT) && self.unconfirmed.contains(&suspect)
+        let can_fail_over = |assignment: &Assignment| {
+            let members = assignment.get_members().iter();
+            let returned_members = members.filter(|member| self.has_returned(now, directory, member.index));
+            returned_members.count() >= directory.get_replica_floor()
+        };
+        restart_time.is_some_and(|time| now - time < RESTART_TIMEOUT)
+            && self.unconfirmed.contains(&suspect)
+            && !shards.iter_primary_assignments(suspect).any(can_fail_over)
+    }
+
+    /// Returns whether the replica `index` has outlasted the recovery, or was readmitted at least `RESTART_TIMEOUT` ago.
+    fn has_returned(&self, now: Time, directory: &Directory, index: PeerIndex) -> bool {
+        directory.get_live_endpoint(index).is_some_and(|endpoint| self.is_confirmed(endpoint))
+            && self.replica_restart_times.get(&index).is_none_or(|&time| now - time >= RESTART_TIMEOUT)
     }
 
     pub fn send_pings(&mut self, now: Time, directory: &Directory, shards: &ShardTable, outputs: &mut OutputQueue) {

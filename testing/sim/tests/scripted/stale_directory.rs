@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use listcast_sim::check::Violation;
-use listcast_sim::history::Action;
+use listcast_sim::history::{Action, CallResult};
 use listcast_sim::{Fault, Partition, RunConfiguration, Simulation};
 
 use crate::support::*;
@@ -148,4 +148,37 @@ fn status_after_a_restart_of_the_controllers_counts_the_surviving_processes() ->
     simulation.advance_time(SECOND * 3)?;
     assert_eq!(simulation.query_cluster_status(0)?.unwrap().live_peer_count, STORAGE_PEERS.len() + RELAY_COUNT);
     Ok(())
+}
+
+/// The late replicas share a host, so each shard has a quorum without them and without the peer that stays down.
+#[test]
+fn failover_after_a_restart_of_all_nodes_proceeds_while_other_replicas_return() -> TestResult {
+    const LATE_HOST: usize = 4;
+    const LATE_REPLICA_COUNT: usize = 20;
+    let mut simulation = start_cluster(1, 1, |configuration| configuration.settings.initial_shard_count = 32)?;
+    let mut late_peers = vec![LATE_HOST];
+    for _ in 1..LATE_REPLICA_COUNT {
+        late_peers.push(simulation.add_peer_on_host(true, LATE_HOST)?);
+    }
+    simulation.advance_time(SECOND * 120)?;
+    let (group, primary) = (1..100)
+        .find_map(|group| Some((group, simulation.find_primary(group).filter(|&peer| peer < LATE_HOST)?)))
+        .unwrap();
+    simulation.complete_call(SENDER, group, Action::Create { members: vec![SENDER], is_open: true })?;
+    simulation.advance_time(SECOND * 10)?;
+    apply_faults(&mut simulation, (0..SENDER + LATE_REPLICA_COUNT).map(Fault::Kill))?;
+    apply_faults(&mut simulation, (0..LATE_HOST).filter(|&peer| peer != primary).chain([SENDER]).map(Fault::Start))?;
+    let mut calls = Vec::new();
+    for peer in late_peers {
+        simulation.apply_fault(Fault::Start(peer))?;
+        let send = simulation.create_send(SENDER, 10, false);
+        calls.push(simulation.start_call(SENDER, group, send, SECOND));
+        simulation.advance_time(SECOND)?;
+    }
+    let is_acknowledged =
+        |index: usize| matches!(simulation.get_history().calls[index].get_result(), CallResult::Acknowledged(_));
+    let outage_seconds = calls.into_iter().position(|call| call.is_some_and(is_acknowledged));
+    assert!(outage_seconds.is_some_and(|seconds| seconds <= 8), "{outage_seconds:?}");
+    simulation.apply_fault(Fault::Start(primary))?;
+    simulation.check_convergence()
 }
