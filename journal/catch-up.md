@@ -73,4 +73,3 @@ The scenarios of 851, 858, 860, 864 and 865 pass on real nodes, and so do those 
 - A restart still checks each cursor with one fetch. Those checks are now the lowest rank, and start in steps.
 - On a shared link that live messages nearly fill, a returning member's lag grows until its backlog is complete.
 - A slow member's relay queues up to 16 MiB of shared answers for it, some of which the member also fetches.
-- [849](bugs/bug-849-first-page-times-out-on-slow-link.md) stays open. Pages are replies to calls, and need parts of their own.

@@ -10,6 +10,6 @@
 
 **Cost.** More and shorter pages on a link under 4 Mbit/s.
 
-**Limits.** The rate is known only from 500 ms of backlog on, and for 10 s after it. So a reader's first page has its full size and can time out. A prompt retry gets a short one.
+**Limits.** The rate is known only from 500 ms of backlog on, and for 10 s after it. So a reader's first page starts with its full size, which was [849](bug-849-first-page-times-out-on-slow-link.md).
 
 **Test.** `page_is_shortened_to_what_the_link_of_its_reader_has_recently_carried` in `crates/peer/src/network.rs`.

@@ -1,17 +1,19 @@
-# 849: Each reader's first page can time out on a slow link (open)
+# 849: Each reader's first page could time out on a slow link
 
 **Who found it.** The model that fixed [834](bug-834-pages-time-out-on-slower-link.md), of which this is the rest.
 
-**How it shows.** Of 16 readers that start together behind 10 Mbit/s, 15 or 16 get a timeout for their first page of 1 MiB. A prompt retry gets a shorter page.
+**How it showed.** Of 16 readers that start together behind 10 Mbit/s, 15 or 16 got a timeout for their first page of 1 MiB. A prompt retry got a shorter page.
 
 **Cause.** A link's rate is known only after 500 ms of backlog, and by then the page is one frame that has partly left.
 
-**Tried.** If a reader repeats its call while its link has over 5 s of backlog, the primary reads the page again and sends a shortened copy on the data lane.
-In one run each, the script had 0 errors, and readers that follow `next_after` for 25 s had 0 instead of 18, with 7% fewer messages.
-It was not kept, because two side effects that the code suggests are untested and unsolved. The second read can show a write that the caller has pipelined after it.
-And each repetition adds a copy, which is as large as the page if that has one message.
+**Fix.** A reader repeats its call at least every 2 s. The primary then decodes the queued reply, and shortens it to what the link carries in 2 s. If that is under half of what the frame has yet to transmit,
+it takes the frame's position in the transport's queue. A receiver of any release discards an incomplete frame when the next one of its lane begins, so no format changes.
 
-**Other options.** A short first page would split pages on every healthy link, which is [847](bug-847-small-page-is-shortened-after-partition.md) again.
-Another fix would send a page in parts, so that the reader's node can return those that it has when the timeout nears.
+**Tried before.** Reading the page again, and sending a shortened copy on the data lane. The second read could show a write that the caller had pipelined after it, and each repetition added a copy.
+The replacement is a part of the first read, and each one at least halves the rest.
 
-**Test.** `tests/known_bugs/routes/first_page_times_out_on_slow_link.py`, expected to fail.
+**Other options.** A short first page would split pages on every healthy link, which is [847](bug-847-small-page-is-shortened-after-partition.md) again. Sending a page in parts needs a new message.
+
+**Cost.** The transmitted part of a replaced page is wasted. A page that the link needs over 4 s for is decoded and encoded once per repetition.
+
+**Tests.** tests/catch_up/test_pages.py, and `replacement_of_a_partly_transmitted_frame_takes_its_position` in crates/transport/tests/transport/delivery.rs.

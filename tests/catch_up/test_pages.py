@@ -3,12 +3,9 @@
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness.links import limit_shared_downlink
 
 
-@pytest.mark.known_issue(849)
 async def test_first_pages_of_16_readers_arrive_through_one_slow_link(traffic):
     """The link has 10 Mbit/s. Each reader asks for 1,024 messages of 4 KiB, with the default timeout."""
     admin, *_ = await traffic.start_storage(3)

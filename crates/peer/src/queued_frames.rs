@@ -33,9 +33,9 @@ impl QueuedFrames {
         self.frames.get(&(to, id)).is_some_and(|frame| !frame.is_unique())
     }
 
-    /// Returns whether the reply to the call `counter` is still on its way to `to`.
-    pub fn has_reply(&self, to: Endpoint, counter: u64) -> bool {
-        !self.frames.is_empty() && self.is_queued(to, MessageId::Reply(counter))
+    /// Returns the reply to the call `counter`, if it is still on its way to `to`.
+    pub fn find_reply(&self, to: Endpoint, counter: u64) -> Option<&Bytes> {
+        self.frames.get(&(to, MessageId::Reply(counter))).map(Arc::as_ref).filter(|frame| !frame.is_unique())
     }
 
     /// Returns the size of the replies that are on their way.

@@ -12,6 +12,12 @@ const MIN_PAGE_BYTES: usize = 32 << 10;
 /// A page arrives within the default timeout even if further readers reduce the rate of its link to a fifth.
 const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(2);
 
+/// Returns whether a page of `page_bytes` is over twice of what [`shorten_page`] would leave for its link.
+pub(crate) fn exceeds_link(page_bytes: usize, estimate_spare_bytes: impl FnOnce(Duration) -> Option<usize>) -> bool {
+    page_bytes > MIN_PAGE_BYTES
+        && estimate_spare_bytes(MAX_TRANSFER_DURATION).is_some_and(|spare_bytes| page_bytes / 2 > spare_bytes)
+}
+
 /// Ends `response` early, if it is a page that exceeds its share. `queued_bytes` is the size of all queued frames. Only the
 /// replies among them count, so that the backlogs of slow members do not change the pages of others.
 /// `estimate_spare_bytes` returns what the reader's link can still carry in a given time, if that is known.

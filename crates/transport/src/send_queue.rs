@@ -76,6 +76,25 @@ impl SendQueue {
         Ok(())
     }
 
+    /// Replaces the queued `frame` if `replacement` is under half of its untransmitted part. The first fragment of
+    /// `replacement` makes the receiver discard the transmitted part.
+    pub fn try_replace_frame(&mut self, frame: &Bytes, replacement: Bytes, total_bytes: &mut usize) -> bool {
+        let position = self.lanes.iter_mut().find_map(|queue| {
+            let index = queue.frames.iter().position(|queued| std::ptr::eq(&queued[..], &frame[..]))?;
+            Some((queue, index))
+        });
+        let Some((queue, index)) = position else { return false };
+        let transmitted_bytes = if index == 0 { queue.offset } else { 0 };
+        if 2 * replacement.len() >= frame.len() - transmitted_bytes {
+            return false;
+        }
+        queue.offset -= transmitted_bytes;
+        queue.charged_bytes -= frame.len() - replacement.len();
+        *total_bytes -= frame.len() - replacement.len();
+        queue.frames[index] = replacement;
+        true
+    }
+
     /// Returns the size of the frames that are queued or unacknowledged.
     pub fn get_charged_bytes(&self) -> usize {
         self.lanes.iter().map(|queue| queue.charged_bytes).sum()

@@ -46,6 +46,13 @@ impl Transport {
         self.send_content(now, directory, destination, lane, Content::Encoded(start..self.staging.buffer.len()))
     }
 
+    /// Sends `replacement` instead of the reliable `frame` to `to`, if it is under half of what `frame` has yet to
+    /// transmit. `frame` must share its buffer with the queued one. If this returns true, `frame` is never delivered.
+    pub fn try_replace_frame(&mut self, to: Endpoint, frame: &Bytes, replacement: Bytes) -> bool {
+        let link = self.neighbors.find_admitted(to).and_then(|id| self.neighbors[id].link.as_mut());
+        link.is_some_and(|link| link.sender.queue.try_replace_frame(frame, replacement, &mut self.queued_bytes))
+    }
+
     /// Agrees the pair keys with those of `endpoints` that have none yet. It sends nothing.
     pub fn prepare_keys(&mut self, directory: &Directory, endpoints: &[Endpoint]) {
         for &endpoint in endpoints {

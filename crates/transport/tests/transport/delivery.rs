@@ -39,6 +39,27 @@ fn frames_share_a_datagram_and_an_unreliable_reply_carries_the_ack() {
 }
 
 #[test]
+fn replacement_of_a_partly_transmitted_frame_takes_its_position() {
+    let mut network = Network::new(3, 0);
+    network.bottleneck_rate = Some(1_000_000);
+    let [first, second, third] = [0, 1, 2].map(|seed| create_frame(seed, 300_000));
+    let replacements = [3, 4].map(|seed| create_frame(seed, 20_000));
+    for frame in [&first, &second, &third] {
+        network.send_frame(0, 2, Lane::Bulk, frame.clone());
+    }
+    network.run_for_millis(100);
+    assert!(network.get_statistics(2).reassembly_bytes > 0);
+    let (receiver, transport) = (network.nodes[2].endpoint, &mut network.nodes[0].transport);
+    assert!(!transport.try_replace_frame(receiver, &first, create_frame(5, 140_000)));
+    assert!(transport.try_replace_frame(receiver, &third, replacements[1].clone()));
+    assert!(transport.try_replace_frame(receiver, &first, replacements[0].clone()));
+    assert!(!transport.try_replace_frame(receiver, &first, replacements[0].clone()));
+    network.run_for_millis(2000);
+    assert!(network.list_frames(2) == [replacements[0].clone(), second, replacements[1].clone()]);
+    network.assert_quiescent();
+}
+
+#[test]
 fn frames_of_every_size_arrive_intact() {
     let mut network = Network::new(2, 0);
     let sizes = (0..3000).chain([MAX_FRAME_SIZE]);
