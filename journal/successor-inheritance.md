@@ -18,6 +18,7 @@ All options were compared by reading, and only the chosen ones were built.
 | How a home returns | Repeat its proposal | Only one prefix is fenced at a time, a refused one shifts the ranges of the rest, and each needs all shards, which may wait for this admission |
 | | Replace the homes at any time | It would hide or drop groups that were created in the successor |
 | | **Replace them until the first shard has been activated** | A replica with such a group has had that directory, and its admission precedes its shard's activation |
+| | **After that, store them and repeat their proposals** | Added later. The peer is admitted first, so no proposal waits for it |
 | Whose homes count | Those of any peer | Built first. A member's hid the groups of older disk copies ([1431](bugs/bug-1431-member-home-hides-groups.md)) |
 | | **Those of a storage peer** | Its logs are as late as its directory |
 | How a forgotten kick stays so | Store the merged revision | A peer with one more change would still repeat it |
@@ -29,9 +30,9 @@ A restore of a backup takes no activation and no homes. Its shards are not later
 
 ## Limits
 
-- Homes return only with protocol version 6. They do not if a shard of only outdated nodes serves before any storage peer that knows them has joined. The leader then logs an error.
+- A deferred home does not return if its prefix is in use, and the leader then logs an error. It also delays those after it until its site has had a peer.
 - One storage peer with a later disk among older copies brings its homes, even if it has no replica. They hide the groups that its history had deleted.
-- A peer of [another successor](bugs/bug-1438-second-restore-revives-tokens.md) passes on tokens and kicks only if this cluster knows it, and both have started with protocol version 6.
+- A peer of [another successor](bugs/bug-1438-second-restore-revives-tokens.md) passes on tokens and kicks only if this cluster knows it from its predecessor, and both have started with protocol version 6. It passes on revocations of peers too, but [no decommission](bugs/bug-1444-rehearsal-removes-members.md).
 - A revoked token works until the first peer that knows of its revocation has joined.
 - The members of a cluster that has never had two controllers store no directory, and pass nothing on.
 - Above 64 peers, a peer that crashes has stored its directory up to a minute earlier.

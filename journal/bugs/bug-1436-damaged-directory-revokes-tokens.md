@@ -12,4 +12,6 @@
 
 **Cost.** A field in the controllers' state.
 
-**Open** if enough later changes leave no trace, such as repeated kicks of one user. That tenancy equals one in which the token was revoked, and 0.5.0 stores no sign of the damage. Inheriting no revocation before version 6 was rejected: it accepts revoked tokens again, which is worse.
+**A second attempt** added the remaining evidence. A token that was created after the damage has another ID than in the successor, and namespaces count as changes too. `tokens_and_namespaces_reveal_lost_changes_despite_repeated_kicks` in crates/directory shows that.
+
+**Open** if no token was created since, and enough later changes leave no trace, such as repeated kicks of one user. `lost_token_and_repeated_kicks_give_the_tenancy_of_a_revocation` shows that such a tenancy equals one in which the token was revoked. The tenancy is the only field that 0.5.0 has added to a snapshot, and it omits an empty one just as 0.4.0 does. The hash of the history cannot be checked without the deltas, which a rewrite of the file drops. Inheriting no revocation before version 6 was rejected: it accepts revoked tokens again, which is worse.

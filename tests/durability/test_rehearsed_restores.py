@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness import find_delivery_error, get_messages, poll_until, summarize_events, wait_until
+from harness import RELEASE_EXECUTABLE, find_delivery_error, get_messages, poll_until, summarize_events, wait_until
 
 GROUPS = [f"room-{index}" for index in range(16)]
 
@@ -243,33 +243,142 @@ def test_rehearsal_node_that_restarts_with_the_live_secret_leaves_the_live_messa
     assert (status, len(page.get("messages", []))) == (200, len(saved))
 
 
-@pytest.mark.known_issue(1443, is_intermittent=True)
-def test_node_that_has_joined_a_rehearsal_leaves_the_live_messages(start_cluster):
-    cluster = start_cluster(1, init_arguments=["--replicas=1"])
+def start_rehearsal_of_single_node(cluster, executable):
+    """Returns the two running nodes of the rehearsal, and the messages that the live node has saved since its backup."""
     (live_node,), source = cluster.nodes, cluster.directory / "backups"
     live_node.create_group("room", [live_node], history_ms=3_600_000)
     live_node.run_command("cluster", "backup", source)
     saved = live_node.save_messages(["room"], 10)
-    restored_node, joined_node = nodes = [cluster.create_node() for _ in range(2)]
+    restored_node, _ = nodes = [cluster.create_node() for _ in range(2)]
     for node in nodes:
         node.secret_file, node.seeds = cluster.directory / "new-secret", [restored_node.address]
+        node.executable = executable
     restored_node.run_command("cluster", "restore", source, "--secret-file", restored_node.secret_file)
     cluster.start_nodes(nodes)
     time.sleep(8)
-    cluster.kill_nodes(nodes)
-    joined_node.secret_file, joined_node.seeds = cluster.secret_file, [live_node.address]
-    joined_node.start_process()
-    time.sleep(15)
+    return nodes, saved
+
+
+def assert_live_node_keeps_messages(cluster, rehearsal_nodes, saved):
+    """Reads the messages while `rehearsal_nodes` may run, and again after their end and a restart of the live node."""
+    live_node = cluster.nodes[0]
 
     def read_history():
         status, page = live_node.send_http("GET", "/v1/groups/room/messages?after=0")
         return status, len(page.get("messages", []))
 
     results = [read_history()]
-    # The operator stops the rehearsal's nodes, and restarts the live one.
-    cluster.kill_nodes(nodes)
+    cluster.kill_nodes(rehearsal_nodes)
     live_node.stop_process()
     live_node.start_process()
     poll_until(live_node.is_ready, 15)
     results.append(read_history())
     assert results == [(200, len(saved))] * 2
+
+
+def test_node_that_has_joined_a_rehearsal_leaves_the_live_messages(start_cluster):
+    cluster = start_cluster(1, init_arguments=["--replicas=1"])
+    live_node = cluster.nodes[0]
+    nodes, saved = start_rehearsal_of_single_node(cluster, live_node.executable)
+    cluster.kill_nodes(nodes)
+    joined_node = nodes[-1]
+    joined_node.secret_file, joined_node.seeds = cluster.secret_file, [live_node.address]
+    joined_node.start_process()
+    poll_until(lambda: not joined_node.is_running(), 15)
+    assert_live_node_keeps_messages(cluster, nodes, saved)
+    assert "the secret is not that of its restore" in joined_node.log_file.read_text()
+
+
+@pytest.mark.parametrize("node_indexes", [[1], [0, 1]], ids=["joined", "both"])
+def test_rehearsal_of_the_previous_release_leaves_the_live_messages(start_cluster, find_release, node_indexes):
+    """Its nodes start, because their directories equal those of a successor whose secret that release has rotated."""
+    cluster = start_cluster(1, executable=find_release("0.5.0"), init_arguments=["--replicas=1"])
+    live_node = cluster.nodes[0]
+    nodes, saved = start_rehearsal_of_single_node(cluster, live_node.executable)
+    cluster.kill_nodes(cluster.nodes)
+    cluster.set_executable(RELEASE_EXECUTABLE)
+    live_node.start()
+    for node in (nodes[index] for index in node_indexes):
+        node.secret_file, node.seeds = cluster.secret_file, [live_node.address]
+        node.start_process()
+    time.sleep(15)
+    assert_live_node_keeps_messages(cluster, nodes, saved)
+
+
+def test_rehearsal_of_a_successor_leaves_its_messages(start_cluster):
+    """The live secret names a successor too, so it is the consent to move the joined node there."""
+    cluster = start_cluster(1, init_arguments=["--replicas=1"])
+    live_node = cluster.nodes[0]
+    live_node.force_recovery()
+    live_node.wait_until_ready()
+    nodes, saved = start_rehearsal_of_single_node(cluster, live_node.executable)
+    restored_node, joined_node = nodes
+    shutil.copy(cluster.secret_file, restored_node.secret_file)
+    exit_code, output = restored_node.try_command("secret", "reload")
+    assert exit_code == 3 and "the secret is not that of its restore" in output, output
+    cluster.kill_nodes(nodes)
+    move_node(joined_node, live_node)
+    joined_node.start()
+    cluster.wait_until_settled()
+    assert live_node.read_retained_messages(["room"]) == saved
+
+
+def test_rotation_by_restarts_needs_the_prefix_of_the_successor(start_cluster):
+    cluster = start_cluster(1, init_arguments=["--replicas=1"])
+    (node,), accepted_file = cluster.nodes, cluster.secret_file.with_name(cluster.secret_file.name + ".accepted")
+    node.force_recovery()
+    node.wait_until_ready()
+    old_secret, new_secret = node.secret_file.read_text(), secrets.token_hex(32)
+    accepted_file.touch(0o600)
+    accepted_file.write_text(new_secret)
+    cluster.restart_nodes([node])
+    exit_code, output = node.try_command("secret", "reload")
+    assert exit_code == 3, output
+    node.stop_process()
+    node.secret_file.write_text(new_secret)
+    accepted_file.write_text(old_secret)
+    node.start_process()
+    assert poll_until(lambda: not node.is_running(), 20)
+
+    (prefix,) = re.findall("listcast-rotated-[0-9a-f]{16}-", output)
+    new_secret = prefix + new_secret
+    for current, accepted in [(old_secret, new_secret), (new_secret, old_secret), (new_secret, None)]:
+        node.secret_file.write_text(current)
+        accepted_file.write_text(accepted) if accepted else accepted_file.unlink()
+        node.start()
+        node.stop_process()
+
+
+def test_successor_finishes_a_rotation_of_the_previous_release_without_the_prefix(start_cluster, find_release):
+    cluster = start_cluster(1, executable=find_release("0.5.0"), init_arguments=["--replicas=1"])
+    (node,), accepted_file = cluster.nodes, cluster.secret_file.with_name(cluster.secret_file.name + ".accepted")
+    node.create_group("room", [node])
+    node.force_recovery()
+    node.wait_until_ready()
+    node.stop_process()
+    cluster.set_executable(RELEASE_EXECUTABLE)
+    accepted_file.touch(0o600)
+    old_secret, new_secret = node.secret_file.read_text(), secrets.token_hex(32)
+    for current, accepted in [(old_secret, new_secret), (new_secret, old_secret), (new_secret, None)]:
+        node.secret_file.write_text(current)
+        accepted_file.write_text(accepted) if accepted else accepted_file.unlink()
+        node.start()
+        assert node.get_field("member_count", "/v1/groups/room") == 1
+        node.stop_process()
+
+
+def test_later_part_keeps_a_linked_controller_directory(start_cluster):
+    cluster = start_cluster(1, init_arguments=["--replicas=1"])
+    source, volume = cluster.directory / "backups", cluster.directory / "volume"
+    cluster.nodes[0].run_command("cluster", "backup", source)
+    first_node, node = [cluster.create_node() for _ in range(2)]
+    volume.mkdir()
+    node.data_directory.mkdir(parents=True, exist_ok=True)
+    (node.data_directory / "controller").symlink_to(volume)
+    for number, part_node in enumerate([first_node, node], 1):
+        part_node.secret_file, part_node.seeds = cluster.directory / "new-secret", [first_node.address]
+        part = f"--part={number}/2"
+        part_node.run_command("cluster", "restore", source, "--secret-file", part_node.secret_file, part)
+    assert (node.data_directory / "controller").is_symlink() and not list_files(volume)
+    cluster.start_nodes([first_node, node])
+    assert list_files(volume)

@@ -110,6 +110,58 @@ def test_second_restore_repeats_the_revocations_that_a_member_knows_and_not_thos
     assert "alice" in member.run_command("user", "list")
 
 
+def test_restore_of_a_successor_repeats_the_revocations_of_a_member_that_has_missed_it(start_cluster):
+    """The first restore forgets one kick, and makes another that is later than the member's."""
+    cluster = start_cluster(3, 1, init_arguments=["--replicas", "1"])
+    (node, *_, member), sources = cluster.nodes, [cluster.directory / name for name in ("first", "second")]
+    revoked_token, kept_token = create_token(node), create_token(node)
+    node.run_command("user", "kick", "bob")
+    node.run_command("cluster", "backup", sources[0])
+    node.run_command("user", "kick", "alice")
+    node.run_command("token", "revoke", revoked_token)
+    wait_until(lambda: not is_token_accepted(member, revoked_token), "the revocation at the member")
+    member.stop_process()
+
+    first_node = restore_on_new_node(cluster, sources[0])
+    later_token = create_token(first_node)
+    first_node.run_command("user", "forget", "bob")
+    first_node.run_command("user", "kick", "carol")
+    first_node.run_command("cluster", "backup", sources[1])
+    member.seeds = [restore_on_new_node(cluster, sources[1]).address]
+    member.start()
+    tokens, users = (revoked_token, kept_token, later_token), member.run_command("user", "list")
+    assert [is_token_accepted(member, token) for token in tokens] == [False, True, True]
+    assert [user in users for user in ("alice", "bob", "carol")] == [True, False, True]
+
+
+def test_host_of_a_rehearsal_passes_on_no_removal(start_cluster):
+    """It also joins a second time with the rehearsal's files, as after a crash that follows its admission."""
+    cluster = start_cluster(3, 2, init_arguments=["--replicas", "1"])
+    node, members, source = cluster.nodes[0], cluster.member_nodes, cluster.directory / "backups"
+    node.create_group("room", members)
+    saved = node.save_messages(["room"], 5)
+    node.run_command("cluster", "backup", source)
+    rehearsal_node = restore_on_new_node(cluster, source)
+    for command, member in zip(("decommission", "revoke"), members, strict=True):
+        rehearsal_node.run_command("peer", command, member.peer_id)
+    rehearsal_node.stop_process()
+    rehearsal_node.save_image()
+
+    restored_node = restore_on_new_node(cluster, source)
+    for moving_node in (rehearsal_node, *members):
+        moving_node.seeds = [restored_node.address]
+    rehearsal_node.start()
+    rehearsal_node.stop_process()
+    rehearsal_node.restore_image()
+    rehearsal_node.start()
+    for member in members:
+        member.start_process()
+    assert not poll_until(lambda: not all(member.is_running() for member in members), 3)
+    for member in members:
+        member.wait_until_ready()
+        member.assert_delivery(saved, 20)
+
+
 def assert_successor_keeps_later_home_sites(cluster):
     """The old log lacks the second site, and both namespaces."""
     (member,), groups = cluster.member_nodes, ["first/room", "second/room"]
@@ -141,7 +193,6 @@ def test_successor_keeps_the_groups_of_later_home_sites_before_the_activation(st
     assert_successor_keeps_later_home_sites(cluster)
 
 
-@pytest.mark.known_issue(1426)
 def test_successor_takes_the_home_site_of_a_storage_peer_that_joins_late(start_cluster):
     """The successor starts from disks that were copied before the namespace, and serves without the current one."""
     cluster = start_cluster(4)
@@ -155,6 +206,59 @@ def test_successor_takes_the_home_site_of_a_storage_peer_that_joins_late(start_c
     outdated_nodes[0].run_command("cluster", "recover", "--accept-data-loss")
     late_node.start()
     assert poll_until(lambda: site in late_node.run_command("namespace", "list"), 5)
+
+
+def start_successor_without_homes(cluster):
+    """Returns the messages of the groups whose homes only the last node knows. The second namespace is deleted."""
+    *outdated_nodes, late_node = cluster.nodes
+    site, groups = late_node.get_field("site"), ["first-room", "second-room"]
+    cluster.back_up_nodes(outdated_nodes)
+    for prefix in ("empty-", "first-", "second-"):
+        late_node.run_command("namespace", "create", prefix, "--site", site)
+    for group in groups:
+        late_node.create_group(group, [], history_ms=3_600_000)
+    late_node.run_command("namespace", "delete", "second-")
+    saved = late_node.save_messages(groups, 3)
+    cluster.wait_until_settled()
+    cluster.stop_nodes(cluster.nodes)
+    for node in outdated_nodes:
+        shutil.rmtree(node.data_directory / "controller")
+        shutil.copytree(node.image_directory / "controller", node.data_directory / "controller")
+        for name in ("directory.log", "directory.position"):
+            shutil.copy(node.image_directory / name, node.data_directory)
+
+    node = outdated_nodes[0]
+    node.create_successor_secret()
+    for outdated_node in outdated_nodes:
+        outdated_node.start_process()
+    time.sleep(2)
+    node.run_command("cluster", "recover", "--accept-data-loss")
+    node.wait_until_ready()
+    require("first-" not in node.run_command("namespace", "list"), "the successor has the home already")
+    return saved
+
+
+def test_successor_regains_the_groups_of_home_sites_after_its_shards_have_served(start_cluster):
+    cluster, groups = start_cluster(4), ["first-room", "second-room"]
+    node, *_, late_node = cluster.nodes
+    saved = start_successor_without_homes(cluster)
+    node.create_group("empty-room", [], history_ms=3_600_000)
+    later_saved = node.save_messages(["empty-room"], 3)
+    late_node.start()
+    assert poll_until(lambda: all(node.send_http("GET", f"/v1/groups/{group}")[0] == 200 for group in groups), 60)
+    assert (node.read_retained_messages(groups), node.read_retained_messages(["empty-room"])) == (saved, later_saved)
+    wait_until(lambda: "second-" not in node.run_command("namespace", "list"), "the deletion of the namespace")
+    assert "first-" in (namespaces := node.run_command("namespace", "list")) and "empty-" not in namespaces
+
+
+@pytest.mark.known_issue(1426)
+def test_successor_regains_the_groups_of_a_home_site_whose_prefix_it_has_used(start_cluster):
+    cluster = start_cluster(4)
+    node, *_, late_node = cluster.nodes
+    start_successor_without_homes(cluster)
+    node.create_group("first-other", [])
+    late_node.start()
+    assert poll_until(lambda: node.send_http("GET", "/v1/groups/first-room")[0] == 200, 10)
 
 
 def test_successor_keeps_a_later_activation(start_cluster, find_release):

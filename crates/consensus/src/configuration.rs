@@ -15,6 +15,11 @@ pub(crate) type Processes = BTreeMap<PeerId, RaftId>;
 /// The random ID that a group gets with its second voter.
 pub type FinalId = [u8; 16];
 
+/// Returns whether `final_id` has the form of [`crate::ConsensusOptions::successor_id`].
+pub(crate) fn is_successor_id(final_id: FinalId) -> bool {
+    final_id.ends_with(&[0; 8])
+}
+
 /// Names one recovery, and the Raft group that it starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Generation {

@@ -30,7 +30,7 @@ pub struct ConsensusOptions {
     /// Addresses through which a member without a leader looks for the others.
     pub seeds: Vec<SocketAddr>,
     /// The final ID of the successor cluster that an operator has assigned the node to. A log with another ID is a
-    /// predecessor's (rule 16).
+    /// predecessor's (rule 16). Its second half is zero, unlike that of any other final ID.
     pub successor_id: Option<FinalId>,
     /// The source of Raft IDs, so no two processes may have the same one.
     pub random_seed: u64,
@@ -234,9 +234,7 @@ impl<M: StateMachine> Consensus<M> {
     pub fn observe_published_state(&mut self, final_id: Option<FinalId>, version: u64) {
         // A learner may be about to receive the final ID from its leader.
         let is_follower = self.has_leader() && !self.is_leader();
-        if is_follower
-            || final_id.zip(self.environment.final_id).is_some_and(|(remote_id, local_id)| remote_id != local_id)
-        {
+        if is_follower || self.is_foreign_final_id(final_id) {
             return;
         }
         let announced_version = &mut self.announced_versions[usize::from(final_id.is_some())];
@@ -255,10 +253,9 @@ impl<M: StateMachine> Consensus<M> {
 
     /// Handles a message from another node.
     pub fn handle_message(&mut self, now: Time, origin: Origin, message: ConsensusMessage) {
-        let ids =
-            [(message.cluster_id, self.environment.view.cluster_id), (message.final_id, self.environment.final_id)];
-        let is_foreign =
-            ids.iter().any(|(remote_id, local_id)| remote_id.and(*local_id).is_some() && remote_id != local_id);
+        let cluster_ids = message.cluster_id.zip(self.environment.view.cluster_id);
+        let is_foreign = cluster_ids.is_some_and(|(remote_id, local_id)| remote_id != local_id)
+            || self.is_foreign_final_id(message.final_id);
         // The next process must find the superseded log, which shows that the stored directory is of the fork too.
         if is_foreign || origin.peer_id == self.environment.options.peer_id || self.has_forked {
             return;

@@ -6,6 +6,7 @@
 //! The same holds for the log of a *predecessor*, which a node has if an operator has assigned it to a successor cluster.
 //! That is not stored, so the node is back in the predecessor if the assignment is withdrawn before its log is replaced.
 
+use crate::configuration::is_successor_id;
 use crate::log::Log;
 use crate::message::Report;
 use crate::{Consensus, FinalId, HistoryPosition, Origin, StateMachine};
@@ -42,6 +43,15 @@ impl<M: StateMachine> Consensus<M> {
     pub fn has_predecessor_log(&self) -> bool {
         let successor_id = self.environment.options.successor_id;
         successor_id.is_some() && self.get_log().is_some_and(|log| log.configuration.log_id != successor_id)
+    }
+
+    /// Returns whether `final_id` is of another cluster. A log without a final ID gives way to any that its history can have
+    /// got since, but only the node's secret assigns it to a successor (rule 16).
+    pub(crate) fn is_foreign_final_id(&self, final_id: Option<FinalId>) -> bool {
+        final_id.is_some_and(|remote_id| match self.environment.final_id {
+            Some(local_id) => remote_id != local_id,
+            None => is_successor_id(remote_id) && self.has_log(),
+        })
     }
 
     /// Returns whether the node has a log that is not a predecessor's.

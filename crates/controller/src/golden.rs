@@ -199,6 +199,12 @@ fn create_lines() -> Vec<Line> {
         refused_commands: refusals.collect(),
         accepted_commands: vec![([9; 32], 44)],
         deferred_revocations: vec![PeerId([45; 16])],
+        deferred_homes: vec![listcast_directory::DeferredHome {
+            namespace: listcast_directory::Namespace { id: 50, prefix: "late/".parse().unwrap(), ..Default::default() },
+            site_name: "site".into(),
+            is_deleted: true,
+        }],
+        finished_home: "finished/".parse().ok(),
         recently_slow_hosts: Some(vec![listcast_directory::HostId(43)]),
         creates_storage_peers: Some(true),
         lifecycle: Some(crate::lifecycle::LifecycleUpdate {

@@ -6,8 +6,8 @@ use compact_str::CompactString;
 use listcast_consensus::{ConsensusError, HistoryPosition, ImportedLog, Loss, StateMachine};
 use listcast_directory::control::{CommandError, HostNames, MAX_HOST_QUERY_PEERS, OperatorCommand};
 use listcast_directory::{
-    AcceptedLoss, Assignment, Change, Delta, Directory, HostId, PeerRecord, RecentDeltas, ShardId, SiteId, Tenancy,
-    TenancyChange, UserName,
+    AcceptedLoss, Assignment, Change, DeferredHome, Delta, Directory, HostId, PeerRecord, Prefix, RecentDeltas,
+    ShardId, SiteId, Tenancy, TenancyChange, UserName,
 };
 use listcast_wire::{
     DirectoryVersion, PeerId, PeerIndex, as_positional, decode, decode_stored, decode_tagged, encode_into,
@@ -66,6 +66,12 @@ pub(crate) struct Batch {
     /// Additions to [`Tables::deferred_revocations`].
     #[cbor(n(10), with = "as_positional", default)]
     pub deferred_revocations: Vec<PeerId>,
+    /// Each replaces the element of [`Tables::deferred_homes`] with its prefix, or is appended.
+    #[cbor(n(11), with = "as_positional", default)]
+    pub deferred_homes: Vec<DeferredHome>,
+    /// The prefix of an element to remove from [`Tables::deferred_homes`].
+    #[cbor(n(12), with = "as_positional", default)]
+    pub finished_home: Option<Prefix>,
 }
 
 impl Batch {
@@ -121,12 +127,15 @@ pub(crate) struct Tables {
     /// The peers that a predecessor has revoked, and whose disks the successor may still need.
     #[cbor(n(12), with = "as_positional", default)]
     pub deferred_revocations: Vec<PeerId>,
-    /// The time of each kick that a successor has forgotten, which it must not inherit again.
+    /// The time of each kick that a successor or one of its ancestors has forgotten, which it must not inherit again.
     #[cbor(n(13), with = "as_positional", default)]
     pub forgotten_kicks: BTreeMap<UserName, u64>,
     /// No decision depends on these, so they may differ between controllers.
     #[cbor(n(14), with = "as_positional", default)]
     pub recent_deltas: RecentDeltas,
+    /// The predecessor's homes that are yet to be proposed, in order. Like `predecessor`, it needs no activation.
+    #[cbor(n(15), with = "as_positional", default)]
+    pub deferred_homes: Vec<DeferredHome>,
 }
 
 /// The state from which a successor has started.
@@ -161,6 +170,16 @@ impl Tables {
             self.command_floors.push((key, floor));
         }
         drain_oldest(&mut self.command_floors, MAX_COMMAND_FLOOR_COUNT);
+    }
+
+    fn update_deferred_homes(&mut self, batch: &Batch) {
+        for home in &batch.deferred_homes {
+            match self.deferred_homes.iter_mut().find(|other| other.namespace.prefix == home.namespace.prefix) {
+                Some(other) => other.clone_from(home),
+                None => self.deferred_homes.push(home.clone()),
+            }
+        }
+        self.deferred_homes.retain(|home| Some(home.namespace.prefix) != batch.finished_home);
     }
 
     /// Returns the answer to a command that `self` or `batch` may have decided already. It must not be decided again.
@@ -302,6 +321,7 @@ impl State {
             _ = if is_full { tables.full_peers.insert(index) } else { tables.full_peers.remove(&index) };
         }
         tables.deferred_revocations.retain(|peer_id| !self.directory.is_revoked(peer_id));
+        tables.update_deferred_homes(batch);
         tables.record_commands(batch, self.directory.is_version_6_active());
         tables.site_distances.extend(&batch.site_distances);
         batch.recently_slow_hosts.iter().for_each(|hosts| tables.recently_slow_hosts.clone_from(hosts));
@@ -341,7 +361,6 @@ impl StateMachine for State {
                 is_backup: false,
                 last_kick_time_ms: self.directory.tenancy().kicks().values().copied().max().unwrap_or_default(),
             });
-            self.tables.forgotten_kicks.clear();
         }
         let delta = match loss {
             Some(loss) => self.create_restore_delta(loss, generation_id),

@@ -89,6 +89,13 @@ impl Homes {
         self.move_count
     }
 
+    /// Returns the prefixes that have a home, each with its index, in the order of their moves.
+    pub(crate) fn list_moves(&self) -> Vec<(Prefix, HomeIndex)> {
+        let mut moves = Vec::from_iter(&self.prefixes);
+        moves.sort_by_key(|(_, home)| home.move_count);
+        moves.into_iter().map(|(&prefix, home)| (prefix, home.index)).collect()
+    }
+
     /// The home sites.
     pub fn sites(&self) -> &[SiteId] {
         &self.sites

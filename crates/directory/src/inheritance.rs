@@ -5,6 +5,7 @@ use crate::directory::Contents;
 use crate::{Directory, Homes, Namespace, ProtocolVersion, Tenancy, TenancyChange};
 use listcast_wire::{DirectoryVersion, impl_serde_as_tagged};
 use minicbor::{Decode, Encode};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// The summary of a predecessor's directory on the disk of a moving peer.
@@ -47,7 +48,29 @@ pub struct InheritedHomes {
     namespaces: Vec<Namespace>,
 }
 
-impl_serde_as_tagged!(InheritedDirectory, InheritedHomes);
+/// A predecessor's home that a successor can no longer adopt unchecked. It repeats the proposal of the namespace instead.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct DeferredHome {
+    /// It has no site, and the ID of the successor's last proposal of it, or 0.
+    #[n(0)]
+    pub namespace: Namespace,
+    /// The name of its site.
+    #[n(1)]
+    pub site_name: String,
+    /// Whether the predecessor has deleted the namespace, whose groups keep the home.
+    #[n(2)]
+    pub is_deleted: bool,
+}
+
+impl_serde_as_tagged!(InheritedDirectory, InheritedHomes, DeferredHome);
+
+impl DeferredHome {
+    /// Returns whether the prefix has this home in `directory`.
+    pub fn is_present(&self, directory: &Directory) -> bool {
+        let index = directory.find_site(&self.site_name).and_then(|site| directory.homes().find_index(site));
+        directory.homes().find_home(&self.namespace.prefix).is_some_and(|home| Some(home.index) == index)
+    }
+}
 
 impl InheritedDirectory {
     /// Summarizes `directory`, with its tenancy if `includes_tenancy` is true.
@@ -90,20 +113,45 @@ impl InheritedTenancy {
         self.tenancy.find_fork_revision(successor)
     }
 
-    /// Returns whether it differs from the tenancy of `shared_revision` in more changes than its revision has counted since.
-    /// Release 0.4.0 has then dropped its earlier changes, so an absent token need not be revoked. `shared_kick_time_ms` is
-    /// the time of the latest kick in that revision.
+    /// Returns whether it contradicts the IDs of the tenancy of `shared_revision`, or differs from that in more changes than
+    /// its revision has counted since. Release 0.4.0 has then dropped its earlier changes, so an absent token need not be
+    /// revoked. `shared_kick_time_ms` is the time of the latest kick in that revision.
     pub fn has_lost_changes(&self, successor: &Tenancy, shared_revision: u64, shared_kick_time_ms: u64) -> bool {
         let (tokens, kicks) = (self.tenancy.tokens(), self.tenancy.kicks());
         // One creation can remove many expired tokens.
         let last_creation_ms = tokens.values().map(|token| token.created_at_ms).max().unwrap_or_default();
         let shared_tokens = successor.tokens().range(..=shared_revision);
+        let shared_ids = BTreeMap::from_iter(shared_tokens.clone().map(|(id, token)| (token.stored_key, id)));
+        let has_shifted_id = tokens.iter().any(|(id, token)| match shared_ids.get(&token.stored_key) {
+            Some(&shared_id) => shared_id != id,
+            None => *id <= shared_revision && successor.tokens().contains_key(id),
+        });
+        let namespaces = self.tenancy.namespaces();
+        let shared_namespaces = successor.namespaces().values().filter(|next| next.id <= shared_revision);
+        let absent_namespaces =
+            shared_namespaces.filter(|next| namespaces.get(&next.prefix).is_none_or(|other| other.id != next.id));
         let absent_tokens =
             shared_tokens.filter(|(id, token)| !tokens.contains_key(id) && !token.is_expired(last_creation_ms));
         let change_count = absent_tokens.count()
             + tokens.keys().filter(|&&id| id > shared_revision).count()
+            + absent_namespaces.count()
+            + namespaces.values().filter(|next| next.id > shared_revision).count()
             + kicks.values().filter(|&&time_ms| time_ms > shared_kick_time_ms).count();
-        change_count as u64 > self.tenancy.revision().saturating_sub(shared_revision)
+        has_shifted_id || change_count as u64 > self.tenancy.revision().saturating_sub(shared_revision)
+    }
+
+    /// Returns the moves of prefixes in their order, from the first one that `successor` lacks.
+    pub fn list_missing_homes(&self, successor: &Directory) -> Vec<DeferredHome> {
+        let homes = self.tenancy.homes();
+        let create_home = |(prefix, index)| {
+            let mut sites = homes.sites().iter().zip(&self.site_names);
+            let (&site, site_name) = sites.find(|(site, _)| homes.find_index(**site) == Some(index))?;
+            let namespace = self.tenancy.namespaces().get(&prefix).filter(|next| next.site == Some(site));
+            let is_deleted = namespace.is_none();
+            let namespace = Namespace { id: 0, prefix, site: None, ..namespace.copied().unwrap_or_default() };
+            Some(DeferredHome { namespace, site_name: site_name.clone(), is_deleted })
+        };
+        homes.list_moves().into_iter().filter_map(create_home).skip_while(|home| home.is_present(successor)).collect()
     }
 
     /// Returns the homes if they have more moves than those of `successor`, and it has room for their sites.
@@ -144,15 +192,53 @@ mod tests {
         decode::<InheritedDirectory>(&encode(&InheritedDirectory::new(directory, true))).unwrap().tenancy.unwrap()
     }
 
+    fn create_token(key_byte: u8) -> TenancyChange {
+        let (prefix, rights, stored_key) = (Default::default(), Rights::default(), [key_byte; 32]);
+        TenancyChange::CreateToken(ClusterToken { prefix, rights, stored_key, created_at_ms: 0, expires_at_ms: None })
+    }
+
+    fn kick_user(user: &str, time_ms: u64) -> TenancyChange {
+        TenancyChange::KickUser(user.parse().unwrap(), time_ms)
+    }
+
+    fn create_directory(changes: &[TenancyChange]) -> Directory {
+        let mut directory = Directory::new([0; 16], ClusterSettings::default());
+        change_tenancy(&mut directory, changes.iter().copied());
+        directory
+    }
+
+    #[test]
+    fn tokens_and_namespaces_reveal_lost_changes_despite_repeated_kicks() {
+        let namespace = Namespace { id: 2, prefix: "team/".parse().unwrap(), ..Namespace::default() };
+        let kicks = [1, 2, 3, 4].map(|time_ms| kick_user("a", time_ms));
+        // The backup has the first two changes, and the damaged directory lacks `lost_count` of them.
+        for (changes, lost_count) in [
+            (vec![create_token(1), create_token(2)], 1),
+            (vec![create_token(1), create_token(2), create_token(3)], 2),
+            (vec![create_token(1), TenancyChange::SetNamespace(namespace)], 2),
+        ] {
+            let (successor, changes) = (create_directory(&changes[..2]), [&changes[..], &kicks].concat());
+            let has_lost_changes =
+                |changes| transmit_tenancy(&create_directory(changes)).has_lost_changes(successor.tenancy(), 2, 0);
+            assert!(!has_lost_changes(&changes), "{changes:?}");
+            assert!(has_lost_changes(&changes[lost_count..]), "{changes:?}");
+        }
+    }
+
+    /// This is why bug 1436 stays open.
+    #[test]
+    fn lost_token_and_repeated_kicks_give_the_tenancy_of_a_revocation() {
+        let damaged = create_directory(&[1, 2, 3].map(|time_ms| kick_user("a", time_ms)));
+        let intact = create_directory(&[create_token(1), TenancyChange::RevokeToken(1), kick_user("a", 3)]);
+        assert_eq!(damaged.tenancy(), intact.tenancy());
+    }
+
     #[test]
     fn successor_lacks_only_the_revocations_of_shared_tokens_and_the_later_kicks() {
-        let (prefix, rights) = (Default::default(), Rights::default());
-        let token = ClusterToken { prefix, rights, stored_key: [1; 32], created_at_ms: 0, expires_at_ms: None };
-        let kick_user = |user: &str, time_ms| TenancyChange::KickUser(user.parse().unwrap(), time_ms);
         let mut successor = Directory::new([0; 16], ClusterSettings::default());
-        change_tenancy(&mut successor, [TenancyChange::CreateToken(token); 2]);
+        change_tenancy(&mut successor, [1, 2].map(create_token));
         let mut predecessor = successor.clone();
-        change_tenancy(&mut successor, [TenancyChange::CreateToken(token), kick_user("a", 5), kick_user("b", 5)]);
+        change_tenancy(&mut successor, [create_token(3), kick_user("a", 5), kick_user("b", 5)]);
         let changes = [TenancyChange::RevokeToken(2), kick_user("b", 6), kick_user("c", 1)];
         change_tenancy(&mut predecessor, changes.into_iter().chain([kick_user("a", 4)]));
         let inherited = transmit_tenancy(&predecessor);

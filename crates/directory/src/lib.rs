@@ -50,7 +50,7 @@ pub use directory::Directory;
 pub use epoch::{Epoch, create_epoch_after, is_loss_between, is_same_era};
 pub use homes::{Home, Homes, NameFloor};
 pub use import::ImportedDirectory;
-pub use inheritance::{InheritedDirectory, InheritedHomes, InheritedTenancy};
+pub use inheritance::{DeferredHome, InheritedDirectory, InheritedHomes, InheritedTenancy};
 pub use lineage::{DirectoryPosition, FinalId};
 pub use loss::AcceptedLoss;
 pub use recent_deltas::RecentDeltas;

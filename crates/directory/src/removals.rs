@@ -47,6 +47,13 @@ impl InheritedRemovals {
         let hash = xxhash_rust::xxh3::xxh3_64(&listcast_wire::encode(&removals));
         (!removals.is_empty()).then_some(Self { hash, removals })
     }
+
+    /// Returns only the revocations, under another hash, or `None` if the list has been sent and has none.
+    pub fn into_revocations(mut self) -> Option<Self> {
+        let is_summary = self.removals.is_empty();
+        self.removals.retain(|removal| matches!(removal, Removal::Revocation(_)));
+        (is_summary || !self.removals.is_empty()).then_some(Self { hash: !self.hash, ..self })
+    }
 }
 
 impl Directory {

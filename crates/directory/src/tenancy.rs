@@ -373,6 +373,11 @@ impl Tenancy {
         self.raise_revision(restored_version);
     }
 
+    /// Returns the revision at which this history has left that of its ancestor with `restored_version`.
+    pub fn find_origin_revision(&self, restored_version: DirectoryVersion) -> Option<u64> {
+        self.origins.iter().flatten().find(|origin| origin.0 == restored_version).map(|origin| origin.1)
+    }
+
     /// Returns the revision up to which both have the same changes, if they have started from one history.
     pub(crate) fn find_fork_revision(&self, other: &Self) -> Option<u64> {
         let mut origins = self.origins.iter().flatten().rev();

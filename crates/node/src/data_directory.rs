@@ -26,8 +26,9 @@ const ABSENCE_PREFIXES_FILE: &str = "absence.prefixes";
 const ABSENCE_VERSION_FILE: &str = "absence.version";
 /// Exists from before the first file of a restore until after the last one.
 pub(crate) const UNFINISHED_RESTORE_FILE: &str = "restore.unfinished";
-/// Has the final ID of a restored directory until its first start.
+/// Exists once the directory belongs to a successor. It has the final ID of the backup's cluster, or zeros.
 const PREDECESSOR_ID_FILE: &str = "predecessor.id";
+/// Has the final ID of a restored directory until its first start.
 const SUCCESSOR_ID_FILE: &str = "successor.id";
 const PEERS_FILE: &str = "peers.txt";
 
@@ -114,20 +115,26 @@ impl DataDirectory {
         replace_file(&self.path.join(SUCCESSOR_ID_FILE), &format_checked_hex(&successor_id))
     }
 
-    /// Fails at the first start of a restored directory unless `secret` is that of its restore. A later start may be one of
-    /// a further successor, but never one of the backup's cluster, whose secret names its final ID or no successor.
+    /// Records that the node has joined a successor, unless a restore has done that.
+    pub(crate) fn record_succession(&self) -> Result<(), NodeError> {
+        let path = self.path.join(PREDECESSOR_ID_FILE);
+        if read_final_id(&path).is_some() {
+            Ok(())
+        } else {
+            replace_file(&path, &format_checked_hex(&FinalId::default()))
+        }
+    }
+
+    /// Fails as [`check_secret_succession`] does, and at the first start of a restored directory unless `secret` is that of
+    /// its restore.
     pub(crate) fn confirm_successor_secret(&self, secret: &[u8]) -> Result<(), NodeError> {
-        let read_id = |name| -> Option<FinalId> { parse_checked_hex(&read_trimmed_file(&self.path.join(name)).ok()?) };
-        let (secret_id, successor_id) =
-            (ClusterSecret::from_bytes(secret).get_successor_id(), read_id(SUCCESSOR_ID_FILE));
-        let is_of_predecessor = |predecessor_id| secret_id.is_none_or(|secret_id| secret_id == predecessor_id);
-        if read_id(PREDECESSOR_ID_FILE).is_some_and(is_of_predecessor)
-            || successor_id.is_some_and(|id| secret_id != Some(id))
-        {
+        check_secret_succession(&self.path, secret)?;
+        let path = self.path.join(SUCCESSOR_ID_FILE);
+        let Some(successor_id) = read_final_id(&path) else { return Ok(()) };
+        if ClusterSecret::from_bytes(secret).get_successor_id() != Some(successor_id) {
             return Err(NodeError::RestoreSecretMismatch(self.path.clone()));
         }
-        let path = self.path.join(SUCCESSOR_ID_FILE);
-        successor_id.map_or(Ok(()), |_| std::fs::remove_file(&path).map_err(NodeError::for_file("remove", &path)))
+        std::fs::remove_file(&path).map_err(NodeError::for_file("remove", &path))
     }
 
     /// Returns `None` if the file is absent or damaged.
@@ -184,6 +191,22 @@ impl DataDirectory {
         let contents: String = addresses.iter().map(|address| format!("{address}\n")).collect();
         replace_file(&self.path.join(PEERS_FILE), &contents)
     }
+}
+
+/// Fails if `secret` may be that of a cluster which `data_directory` has left for a successor. See
+/// `journal/successor-secrets.md`.
+pub(crate) fn check_secret_succession(data_directory: &Path, secret: &[u8]) -> Result<(), NodeError> {
+    let secret_id = ClusterSecret::from_bytes(secret).get_successor_id();
+    match read_final_id(&data_directory.join(PREDECESSOR_ID_FILE)) {
+        Some(predecessor_id) if secret_id.is_none_or(|secret_id| secret_id == predecessor_id) => {
+            Err(NodeError::PredecessorSecret(data_directory.into()))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn read_final_id(path: &Path) -> Option<FinalId> {
+    parse_checked_hex(&read_trimmed_file(path).ok()?)
 }
 
 /// Creates `path` and its missing ancestors durably, with mode 0700.

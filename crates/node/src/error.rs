@@ -49,6 +49,17 @@ pub enum NodeError {
          pass the --secret-file of that `listcast cluster restore` or a rotation of it, or empty the directory"
     )]
     RestoreSecretMismatch(PathBuf),
+    #[error(
+        "data directory {0:?} belongs to a restored or other successor cluster, and the secret is not that of its \
+         restore or recovery; pass that secret, or a rotation of it with the prefix that `listcast secret reload` \
+         prints in step 1. To move the node to the original cluster instead, delete all but its identity.key"
+    )]
+    PredecessorSecret(PathBuf),
+    #[error(
+        "this cluster is a successor, so the secret in <secret file>.accepted must start with {0} to let the absent \
+         peers of its predecessor join"
+    )]
+    MissingSecretPrefix(String),
     #[error("{0:?} exceeds the limit of {MAX_SECRET_FILE_BYTES} bytes")]
     FileTooLarge(PathBuf),
     #[error("token file {0:?} must hold one non-empty line of visible ASCII; delete it to generate a new token")]

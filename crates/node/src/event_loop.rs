@@ -112,7 +112,7 @@ impl<'a> EventLoop<'a> {
         self.supervisor.lifecycle.send_replace(Lifecycle::NotReady);
         self.supervisor.dispatcher.handle_peer_stopped(&mut self.instance.peer, self.supervisor.poller.get_time());
         drop(self.callers);
-        self.hint_writer.finish(&mut self.instance.peer).await;
+        self.hint_writer.finish(&mut self.instance.peer, &self.supervisor.secrets).await;
         self.absence.finish().await;
         exit.map_err(NodeError::for_system("wait for events"))
     }
@@ -260,7 +260,7 @@ impl<'a> EventLoop<'a> {
         self.callers.forward_results(&mut self.instance.peer, is_status_due || self.core_thread.is_none());
         if is_status_due {
             self.update_readiness();
-            self.hint_deadline = self.hint_writer.save_if_due(&self.instance.peer, now);
+            self.hint_deadline = self.hint_writer.save_if_due(&self.instance.peer, &self.supervisor.secrets, now);
             if let Some(version) = self.instance.peer.get_directory().map(|directory| directory.active_version()) {
                 self.instance.monitors.iter().for_each(|monitor| monitor.activate_format(version));
             }

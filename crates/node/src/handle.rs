@@ -273,8 +273,12 @@ impl Node {
     /// Reads the secret file again, and `<secret file>.accepted` if that exists: a second secret that is accepted from
     /// other peers. It refuses to skip a step of a rotation. After an error nothing has changed.
     pub async fn reload_secret(&self) -> Result<SecretFingerprints, OperationError> {
-        let secret_file = self.0.secret_file.clone();
-        let secrets = run_blocking(move || Secrets::read_files(&secret_file)).await;
+        let (secret_file, data_directory) = (self.0.secret_file.clone(), self.0.data_directory.clone());
+        let secrets = run_blocking(move || {
+            let secrets = Secrets::read_files(&secret_file)?;
+            secrets.check_succession(&data_directory).map(|()| secrets)
+        })
+        .await;
         let secrets = secrets.map_err(|error| OperationError::refused(ErrorCode::InvalidRequest, error.to_string()))?;
         self.call(|reply| Command::SetSecrets(secrets, reply)).await
     }

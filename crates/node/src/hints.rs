@@ -5,6 +5,7 @@ use crate::NodeError;
 use crate::blocking::BlockingTask;
 use crate::data_directory::DataDirectory;
 use crate::directory_file::DirectoryFile;
+use crate::rotation::Secrets;
 use listcast_peer::PeerCore;
 use listcast_wire::{Backoff, DirectoryVersion, Time};
 use std::net::SocketAddr;
@@ -49,7 +50,7 @@ impl HintWriter {
     }
 
     /// Starts a save if one is due, and returns the time of the next one.
-    pub(crate) fn save_if_due(&mut self, peer: &PeerCore, now: Time) -> Option<Time> {
+    pub(crate) fn save_if_due(&mut self, peer: &PeerCore, secrets: &Secrets, now: Time) -> Option<Time> {
         let directory = peer.get_directory()?;
         if self.seen_version.replace(directory.version()) != self.seen_version {
             // A stopped cluster's backup forks where a generation starts, so a new one is saved at once. Images of running
@@ -71,7 +72,7 @@ impl HintWriter {
                 self.earliest_save_time =
                     now + Backoff::add_jitter(self.backoff.next_delay(MIN_INTERVAL, MAX_INTERVAL), now.0);
                 (self.saved_version, self.saved_delta_bytes) = (self.seen_version, delta_bytes);
-                self.write_task = self.start_save(peer);
+                self.write_task = self.start_save(peer, secrets);
                 return None;
             }
             self.earliest_save_time = now + MIN_INTERVAL / 50;
@@ -80,21 +81,25 @@ impl HintWriter {
     }
 
     /// Saves once more, and returns when no write is running.
-    pub(crate) async fn finish(&mut self, peer: &mut PeerCore) {
+    pub(crate) async fn finish(&mut self, peer: &mut PeerCore, secrets: &Secrets) {
         if let Some(task) = self.write_task.take() {
             task.join().await;
         }
-        if let Some(task) = self.start_save(peer) {
+        if let Some(task) = self.start_save(peer, secrets) {
             task.join().await;
         }
     }
 
-    fn start_save(&self, peer: &PeerCore) -> Option<BlockingTask<()>> {
+    fn start_save(&self, peer: &PeerCore, secrets: &Secrets) -> Option<BlockingTask<()>> {
         let (directory, addresses) = (peer.get_directory()?.clone(), peer.get_remembered_addresses());
         let (data_directory, directory_file) = (self.data_directory.clone(), self.directory_file.clone());
         let stored_version = directory_file.lock().unwrap_or_else(PoisonError::into_inner).version();
         let deltas = stored_version.and_then(|version| peer.encode_deltas_after(version));
+        let is_in_successor = secrets.get_common_successor_id().is_some_and(|id| directory.final_id() == Some(id));
         Some(BlockingTask::start(move || {
+            if is_in_successor && let Err(error) = data_directory.record_succession() {
+                tracing::warn!(%error, "cannot record that this node has joined a successor cluster");
+            }
             if let Err(error) = write_changed_hints(&data_directory, directory.cluster_id(), addresses) {
                 tracing::warn!(%error, "cannot save the cluster ID and peer addresses");
             }

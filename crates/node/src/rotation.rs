@@ -1,7 +1,9 @@
 //! The cluster secrets of a running node, and their rotation.
 
 use crate::NodeError;
+use crate::data_directory::check_secret_succession;
 use crate::secret::{format_fingerprint, read_secret};
+use listcast_directory::FinalId;
 use listcast_group::{ErrorCode, OperationError};
 use listcast_peer::{ClusterSecret, Peer};
 use std::path::Path;
@@ -30,6 +32,22 @@ impl Secrets {
         Ok(Self { current, accepted: is_rotating.then(|| read_secret(&path)).transpose()? })
     }
 
+    /// Fails if the node in `data_directory` would not start with these secrets, now or after their swap.
+    pub(crate) fn check_succession(&self, data_directory: &Path) -> Result<(), NodeError> {
+        check_secret_succession(data_directory, &self.current)?;
+        match (ClusterSecret::from_bytes(&self.current).get_successor_hash(), &self.accepted) {
+            (Some(hash), Some(secret)) => check_secret_succession(data_directory, secret)
+                .map_err(|_| NodeError::MissingSecretPrefix(ClusterSecret::format_rotated_prefix(hash))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the final ID of the successor that all secrets name. Release 0.5.0 has rotated secrets without a prefix.
+    pub(crate) fn get_common_successor_id(&self) -> Option<FinalId> {
+        let successor_id = get_successor_id(&self.current);
+        successor_id.filter(|_| self.accepted.as_deref().is_none_or(|secret| get_successor_id(secret) == successor_id))
+    }
+
     pub(crate) fn apply_to_peer(&self, peer: &mut Peer) {
         peer.set_secret(ClusterSecret::from_bytes(&self.current).with_accepted(self.accepted.as_deref()));
     }
@@ -52,11 +70,8 @@ impl Secrets {
                 .map(ClusterSecret::format_rotated_prefix)
             && !secret.starts_with(prefix.as_bytes())
         {
-            let message = format!(
-                "this cluster is a successor, so the secret in <secret file>.accepted must start with {prefix} to let \
-                 the absent peers of its predecessor join"
-            );
-            return Err(OperationError::refused(ErrorCode::InvalidRequest, message));
+            let error = NodeError::MissingSecretPrefix(prefix);
+            return Err(OperationError::refused(ErrorCode::InvalidRequest, error.to_string()));
         }
         *self = next;
         self.apply_to_peer(peer);
@@ -68,4 +83,8 @@ impl Secrets {
     fn accepts_secret(&self, secret: &[u8]) -> bool {
         self.current == secret || self.accepted.as_deref() == Some(secret)
     }
+}
+
+fn get_successor_id(secret: &[u8]) -> Option<FinalId> {
+    ClusterSecret::from_bytes(secret).get_successor_id()
 }

@@ -110,6 +110,11 @@ impl ClusterSecret {
         Self { current, accepted: None, successor_hash }
     }
 
+    /// Returns the argument of [`Self::format_rotated_prefix`] for the successor cluster that this secret names.
+    pub fn get_successor_hash(&self) -> Option<[u8; 8]> {
+        self.successor_hash
+    }
+
     /// Returns the final ID of the successor cluster that this secret names, if it names one.
     pub fn get_successor_id(&self) -> Option<FinalId> {
         self.successor_hash.map(create_successor_id)

@@ -1,13 +1,16 @@
 //! Repeats in a successor what a moving peer knows from the predecessor, before that peer is admitted. Only then does
 //! the peer overwrite its old directory, so a crash loses nothing of it. See `journal/successor-inheritance.md`.
 
+use super::draft::Draft;
 use super::{Leader, MAX_BATCH_ITEM_COUNT};
 use crate::state::{Predecessor, State, find_peer};
 use listcast_directory::control::{FromController, Sender, ToController};
 use listcast_directory::{
-    Change, DeltaError, InheritedDirectory, InheritedTenancy, ProtocolVersion, Release, Removal, TenancyChange,
+    Change, DeferredHome, DeltaError, Homes, InheritedDirectory, InheritedTenancy, Namespace, ProposalOutcome,
+    ProtocolVersion, Release, Removal, TenancyChange,
 };
-use listcast_wire::PeerId;
+use listcast_wire::{DirectoryVersion, PeerId};
+use std::collections::BTreeSet;
 
 /// The limit on the hashes of lists that a leader remembers. A forgotten list is only sent again.
 const MAX_INHERITED_HASH_COUNT: usize = 4096;
@@ -18,7 +21,42 @@ enum MergeProgress {
     NeedsNextBatch,
 }
 
+/// How the history on the disk of a moving peer relates to this cluster's.
+#[derive(Clone, Copy)]
+enum HistoryRelation {
+    /// This cluster descends from it.
+    Ancestor,
+    /// It is another successor, which a peer of this cluster's predecessor has joined. Its decommissions do not count,
+    /// because they include the peers that have just not moved there.
+    Sibling,
+    /// It is another successor, and nothing shows that it has been in real use.
+    Rehearsal,
+}
+
 impl Leader {
+    /// `restored_version` identifies the history on the disk of `peer_id`.
+    fn classify_history(&self, state: &State, restored_version: DirectoryVersion, peer_id: PeerId) -> HistoryRelation {
+        let directory = &self.draft.directory;
+        if restored_version == 0
+            || state.tables.predecessor.is_some_and(|predecessor| predecessor.restored_version == restored_version)
+            || directory.tenancy().find_origin_revision(restored_version).is_some()
+        {
+            HistoryRelation::Ancestor
+        } else if self.has_joined(state, peer_id) == Some(false) {
+            HistoryRelation::Sibling
+        } else {
+            HistoryRelation::Rehearsal
+        }
+    }
+
+    /// Returns whether `peer_id` has been admitted since this successor's start, or `None` if it is unknown.
+    fn has_joined(&self, state: &State, peer_id: PeerId) -> Option<bool> {
+        match find_peer(&self.draft.directory, &peer_id) {
+            Some((_, record)) => Some(record.incarnation > self.draft.directory.restored_version()),
+            None => Some(state.tables.lifecycles.as_ref()?.absences.get(&peer_id)?.unjoined_clock.is_none()),
+        }
+    }
+
     /// Plans the removals of the queued requests, and passes the requests that have none left on to the admissions.
     pub(super) fn plan_inherited_removals(&mut self, state: &State) -> Result<(), DeltaError> {
         let mut change_count = 0;
@@ -27,17 +65,22 @@ impl Leader {
         {
             let is_own_cluster = request.expected_cluster_id.is_none_or(|id| id == self.draft.directory.cluster_id());
             if let Some(inherited) = request.inherited_directory.take().filter(|_| is_own_cluster) {
-                let progress = match state.tables.predecessor {
-                    Some(predecessor) if predecessor.restored_version == inherited.restored_version => {
+                let relation = self.classify_history(state, inherited.restored_version, sender.peer_id);
+                let progress = match (relation, state.tables.predecessor) {
+                    (HistoryRelation::Rehearsal, _) | (_, None) => MergeProgress::Complete,
+                    (_, Some(predecessor)) if predecessor.restored_version == inherited.restored_version => {
                         self.merge_directory(state, predecessor, &inherited, request.is_storage)?
                     }
-                    Some(predecessor) => {
-                        self.merge_sibling_directory(state, predecessor, &inherited, sender.peer_id)?
-                    }
-                    None => MergeProgress::Complete,
+                    (_, Some(predecessor)) => self.merge_sibling_directory(state, predecessor, &inherited)?,
                 };
                 match progress {
-                    MergeProgress::Complete => {}
+                    MergeProgress::Complete => {
+                        request.inherited_removals = request.inherited_removals.and_then(|removals| match relation {
+                            HistoryRelation::Ancestor => Some(removals),
+                            HistoryRelation::Sibling => removals.into_revocations(),
+                            HistoryRelation::Rehearsal => None,
+                        });
+                    }
                     MergeProgress::NeedsTenancy => {
                         self.request_removals(sender, request.nonce);
                         continue;
@@ -95,7 +138,7 @@ impl Leader {
         }
         let Some(tenancy) = &inherited.tenancy else { return Ok(MergeProgress::NeedsTenancy) };
         if !(includes_homes && self.plan_inherited_homes(tenancy)) {
-            self.plan_inherited_tenancy(state, predecessor, tenancy, inherited.active_version);
+            self.plan_inherited_tenancy(state, predecessor, tenancy, inherited.active_version, false);
         }
         if !self.draft.changes.is_empty() {
             self.draft.apply_changes()?;
@@ -104,29 +147,32 @@ impl Leader {
         self.inherited_tenancy_revision = self.inherited_tenancy_revision.max(inherited.tenancy_revision);
         if includes_homes {
             self.inherited_homes_revision = inherited.tenancy_revision;
+            self.defer_missing_homes(state, tenancy);
         }
         Ok(MergeProgress::Complete)
     }
 
-    /// Like [`Self::merge_directory`], for the directory of another successor, on the disk of `peer_id`. It ignores that of
-    /// a rehearsal, which no peer of the predecessor joins.
+    /// Like [`Self::merge_directory`], for the directory of another successor or of an earlier ancestor.
     fn merge_sibling_directory(
         &mut self,
         state: &State,
         predecessor: Predecessor,
         inherited: &InheritedDirectory,
-        peer_id: PeerId,
     ) -> Result<MergeProgress, DeltaError> {
-        let is_known = find_peer(&self.draft.directory, &peer_id).is_some()
-            || state.tables.lifecycles.as_ref().is_some_and(|lifecycles| lifecycles.absences.contains_key(&peer_id));
-        let merged_revision = self.sibling_tenancy_revisions.get(&inherited.restored_version);
-        if !is_known || inherited.active_version < 6 || merged_revision >= Some(&inherited.tenancy_revision) {
+        let origin_revision = self.draft.directory.tenancy().find_origin_revision(inherited.restored_version);
+        let merged_revision = self.sibling_tenancy_revisions.get(&inherited.restored_version).copied();
+        if (origin_revision.is_none() && inherited.active_version < 6)
+            || merged_revision.max(origin_revision) >= Some(inherited.tenancy_revision)
+        {
             return Ok(MergeProgress::Complete);
         }
         let Some(tenancy) = &inherited.tenancy else { return Ok(MergeProgress::NeedsTenancy) };
-        if let Some(tenancy_revision) = tenancy.find_fork_revision(self.draft.directory.tenancy()) {
+        if let Some(tenancy_revision) =
+            origin_revision.or_else(|| tenancy.find_fork_revision(self.draft.directory.tenancy()))
+        {
             let origin = Predecessor { tenancy_revision, ..predecessor };
-            self.plan_inherited_tenancy(state, origin, tenancy, inherited.active_version);
+            let is_older = origin_revision.is_none() && tenancy_revision < predecessor.tenancy_revision;
+            self.plan_inherited_tenancy(state, origin, tenancy, inherited.active_version, is_older);
         }
         if !self.draft.changes.is_empty() {
             self.draft.apply_changes()?;
@@ -176,18 +222,63 @@ impl Leader {
             if !has_served && self.plan_inherited_activation(6) {
                 return true;
             }
-            tracing::error!("the predecessor has later namespaces with a site; repeat their `namespace create`");
         }
         false
     }
 
-    /// `active_version` is that of the directory that has `inherited`.
+    fn defer_missing_homes(&mut self, state: &State, inherited: &InheritedTenancy) {
+        let added_homes = &mut self.draft.batch.deferred_homes;
+        let prefixes = state.tables.deferred_homes.iter().chain(&*added_homes).map(|home| home.namespace.prefix);
+        let prefixes = BTreeSet::from_iter(prefixes);
+        let homes = inherited.list_missing_homes(&self.draft.directory).into_iter();
+        let new_homes = homes.filter(|home| !prefixes.contains(&home.namespace.prefix));
+        added_homes.extend(new_homes.take(Homes::MAX_PREFIX_COUNT.saturating_sub(prefixes.len())));
+    }
+
+    /// Plans the next step for the first deferred home. Its proposal fails if the prefix has a name in another range.
+    pub(super) fn plan_deferred_home(&mut self, state: &State) -> Result<(), DeltaError> {
+        let Some(home) = state.tables.deferred_homes.first() else { return Ok(()) };
+        self.draft.apply_changes()?;
+        let Draft { directory, changes, batch, .. } = &mut self.draft;
+        let (tenancy, Namespace { id, prefix, .. }) = (directory.tenancy(), home.namespace);
+        let site = directory.find_site(&home.site_name);
+        if tenancy.proposal().is_some() || site.is_none() || !directory.is_version_5_active() {
+            return Ok(());
+        }
+        let namespace = Namespace { id: tenancy.revision() + 1, site, ..home.namespace };
+        let creation = TenancyChange::SetNamespace(namespace);
+        if home.is_present(directory) {
+            if home.is_deleted && tenancy.namespaces().get(&prefix).is_some_and(|other| other.id == id) {
+                changes.push(Change::Tenancy(TenancyChange::DeleteNamespace(prefix).into()));
+            }
+            batch.finished_home = Some(prefix);
+        } else if tenancy.find_outcome(id) == Some(ProposalOutcome::PrefixInUse)
+            || tenancy.check_change(&creation).is_err()
+        {
+            tracing::error!(
+                ?prefix,
+                site = home.site_name,
+                "a group or a namespace has this prefix, so the predecessor's groups with it stay unreachable"
+            );
+            batch.finished_home = Some(prefix);
+        } else if directory.iter_shards().all(|(shard, _)| directory.get_primary(shard).is_some()) {
+            changes.push(Change::Tenancy(creation.into()));
+            batch
+                .deferred_homes
+                .push(DeferredHome { namespace: Namespace { site: None, ..namespace }, ..home.clone() });
+        }
+        self.draft.apply_changes()
+    }
+
+    /// `active_version` is that of the directory that has `inherited`. It `is_older` if it has started from an earlier state
+    /// than this cluster.
     fn plan_inherited_tenancy(
         &mut self,
         state: &State,
         predecessor: Predecessor,
         inherited: &InheritedTenancy,
         active_version: ProtocolVersion,
+        is_older: bool,
     ) {
         let directory = &self.draft.directory;
         if !directory.is_version_5_active() {
@@ -197,7 +288,6 @@ impl Leader {
         // The activation of version 6 replaces each directory that has lost its tenancy.
         let is_damaged =
             active_version < 6 && inherited.has_lost_changes(directory.tenancy(), tenancy_revision, last_kick_time_ms);
-        let is_older = tenancy_revision < state.tables.predecessor.map_or(0, |own| own.tenancy_revision);
         let is_needed = |change: &TenancyChange| match change {
             // A history from an older state has the kicks that the predecessor has forgotten since.
             TenancyChange::KickUser(_, time_ms) if is_older && *time_ms <= last_kick_time_ms => false,
@@ -242,11 +332,7 @@ impl Leader {
             Removal::Revocation(peer_id) => (peer_id, Change::Revoke { peer_id }, directory.is_revoked(&peer_id)),
             Removal::Decommission(version, peer_id) => {
                 // A peer that an operator has moved may have joined groups since, which a decommission would end.
-                let absence = state.tables.lifecycles.as_ref().and_then(|lifecycles| lifecycles.absences.get(&peer_id));
-                let has_moved = match find_peer(directory, &peer_id) {
-                    Some((_, record)) => record.incarnation > directory.restored_version(),
-                    None => absence.is_some_and(|absence| absence.unjoined_clock.is_none()),
-                };
+                let has_moved = self.has_joined(state, peer_id) == Some(true);
                 let is_known = state.tables.decommission_versions.get(&peer_id) >= Some(&version)
                     || directory.is_decommissioned(&peer_id);
                 (peer_id, Change::Decommission { peer_id }, is_known || has_moved)

@@ -450,6 +450,7 @@ impl Leader {
             self.plan_commands(state, &voters)?;
             self.plan_deferred_revocations(state, &voters)?;
         }
+        self.plan_deferred_home(state)?;
         self.plan_inherited_removals(state)?;
         let failures = self.detector.take_failures();
         self.sweep_sites(&failures);

@@ -104,7 +104,11 @@ impl RestoredDirectory {
         // A node without a controller's store insists on seeds.
         let controller_store = data_directory.path.join(CONTROLLER_STORE);
         if !options.part.is_first() {
-            drop(fs::remove_dir_all(controller_store));
+            for file in list_store_files(&controller_store).map_err(NodeError::for_file("list", &controller_store))? {
+                fs::remove_file(file.path()).map_err(NodeError::for_file("delete", &file.path()))?;
+            }
+            // This fails for a symbolic link or a mount point, which the node then uses.
+            drop(fs::remove_dir(controller_store));
         }
         load_tokens(&data_directory.path)?;
         data_directory.write_cluster_id(cluster_id)?;
