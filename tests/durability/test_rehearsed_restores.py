@@ -381,4 +381,4 @@ def test_later_part_keeps_a_linked_controller_directory(start_cluster):
         part_node.run_command("cluster", "restore", source, "--secret-file", part_node.secret_file, part)
     assert (node.data_directory / "controller").is_symlink() and not list_files(volume)
     cluster.start_nodes([first_node, node])
-    assert list_files(volume)
+    wait_until(lambda: list_files(volume), "the log of the controller in the linked directory")

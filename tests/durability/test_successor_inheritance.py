@@ -216,7 +216,7 @@ def start_successor_without_homes(cluster):
     for prefix in ("empty-", "first-", "second-"):
         late_node.run_command("namespace", "create", prefix, "--site", site)
     for group in groups:
-        late_node.create_group(group, [], history_ms=3_600_000)
+        late_node.create_group(group, outdated_nodes[:1], history_ms=3_600_000)
     late_node.run_command("namespace", "delete", "second-")
     saved = late_node.save_messages(groups, 3)
     cluster.wait_until_settled()
