@@ -244,7 +244,7 @@ def test_rehearsal_node_that_restarts_with_the_live_secret_leaves_the_live_messa
 
 
 def start_rehearsal_of_single_node(cluster, executable):
-    """Returns the two running nodes of the rehearsal, and the messages that the live node has saved since its backup."""
+    """Returns the two running nodes of the rehearsal, and what the live node has saved since its backup."""
     (live_node,), source = cluster.nodes, cluster.directory / "backups"
     live_node.create_group("room", [live_node], history_ms=3_600_000)
     live_node.run_command("cluster", "backup", source)
