@@ -28,6 +28,29 @@ A purge is what frees the disk, so it restores nobody if there is no room. The h
 
 The overdraft is a number of recipients in memory above that at which the disk was found full. A dropped or archived recipient makes room for another, so a mass expiry proceeds in parts.
 
+## Removals of keys
+
+The end of a membership cannot be refused, and its leased keys must be removed (bug 1126). A removal frees nothing while an absent member is owed it and its owner is owed the value.
+
+| Option | Result |
+|---|---|
+| Only wait for free space | Not built. A disk that has nothing but those keys would keep them, and block their group |
+| Only an overdraft that compactions renew | Not built. By calculation it stalls: a 128th of the disk, spread over all segments, makes none of them sparse enough for a compaction |
+| Reserve all that a removal wrote | Not built. That is six times the key, and the leave would still overfill a disk that 0.5.0 has filled |
+| **Keep the records from growing, reserve the entry and the row, and bound the rest by an overdraft** | Built |
+
+A removal needs the overdraft only if the disk is over its capacity by more than the shard's reserve. A call's removal has no reserve, and may use half of the overdraft. It is renewed when the disk has free space.
+While removals wait, the calls of their group no longer wait for them, so that a deletion, a purge or a leave can proceed. Reads and sends are refused, because they would see a part of the removals.
+
+The shard's other entries without a call were checked by reading:
+
+| Entries | Space |
+|---|---|
+| Ticks, progress, idleness and the rules' adoption | Only the log, or a fixed part of a record |
+| Expiries, removals of peers, and the forgetting of callers, sessions, keys, names and notices | They free it. A notice replaces a recipient |
+| Restores, and the archiving of former members | The overdraft, and a margin |
+| The end of a device's session or membership | A device has no leased key. Its will is a send, which is checked |
+
 ## What is left
 
 - A deadlock that 0.5.0 has left does not always end with the upgrade. In the second row, one disk has no free byte and only live data, and the replicas' logs differ by many MiB, so no write quorum can store anything. It needs more space. Three further upgrades of stopped clusters (measured): after deletions, the shard served at once, although its checkpoints still waited. After purges it stayed unavailable twice, once with 9 to 11 MiB free against a checkpoint of 10 MiB, and once with two disks at 0. By reading, the new primary needs a copy or a completed checkpoint on a write quorum, and both need a second copy of the records. [A later change](bugs/bug-1111-restored-members-fill-reserve.md#clusters-that-050-has-already-stopped) lets such a shard commit through its log alone.

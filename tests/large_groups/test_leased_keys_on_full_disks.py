@@ -1,4 +1,4 @@
-"""At the storage limit, a leave that ends many key leases stops no shard."""
+"""At the storage limit, the end of many key leases removes the keys and stops no shard."""
 
 import contextlib
 import random
@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness import Stream, poll_until
+from harness import Stream, generate_peer_id, poll_until
 
 DISK_MIB = 128
 KEY_BYTES = 250
@@ -30,21 +30,38 @@ def fill_groups(stream):
             time.sleep(1)
 
 
-@pytest.mark.known_issue(1126, is_intermittent=True)
-def test_shard_serves_after_the_end_of_leases_on_a_full_disk(start_cluster):
-    arguments = ["--shards=1", "--replicas=1"]
-    cluster = start_cluster(1, 1, init_arguments=arguments, is_in_memory=True, disk_mib=DISK_MIB)
-    (member,) = cluster.member_nodes
-    member.create_group("other", [member])
-    with contextlib.closing(Stream(member)) as stream:
-        for group in GROUPS:
-            member.create_group(group, [member], compact=True)
+@pytest.mark.parametrize(
+    ("replica_count", "absent_count", "cause"), [(1, 0, "leave"), (3, 1, "leave"), (3, 1, "expiry")]
+)
+def test_shard_serves_after_the_end_of_leases_on_a_full_disk(start_cluster, replica_count, absent_count, cause):
+    """An absent member is owed the removals, so they free no space."""
+    arguments = ["--shards=1", f"--replicas={replica_count}"]
+    cluster = start_cluster(replica_count, 2, init_arguments=arguments, is_in_memory=True, disk_mib=DISK_MIB)
+    owner, admin = cluster.member_nodes
+    if cause == "expiry":
+        owner.stop_process()
+        owner.arguments = [*owner.arguments, "--lease", "1s"]
+        owner.start()
+    admin.create_group("other", [admin])
+    members = [owner.peer_id] + [generate_peer_id() for _ in range(absent_count)]
+    for group in GROUPS:
+        admin.call_route("PUT", f"/v1/groups/{group}", {"members": members, "compact": True})
+    with contextlib.closing(Stream(owner)) as stream:
         fill_groups(stream)
-        for group in GROUPS:
+        for group in GROUPS if cause == "leave" else []:
             stream.call_operation("leave", group=group, timeout_ms=3000)
+    if cause == "expiry":
+        owner.kill_process()
     time.sleep(6)
 
+    def has_no_keys(group):
+        status, page = admin.send_http("GET", f"/v1/groups/{group}/state?limit=1&timeout_ms=1000")
+        return status == 200 and not page["entries"]
+
     def is_serving():
-        return member.send_http("PUT", "/v1/groups/other/members/self?timeout_ms=1000")[0] != 503
+        return admin.send_http("PUT", "/v1/groups/other/members/self?timeout_ms=1000")[0] != 503
 
     assert poll_until(is_serving, 15), "the shard is unavailable"
+    assert poll_until(lambda: all(map(has_no_keys, GROUPS)), 60), "a group has keys, or is unavailable"
+    for group in GROUPS:
+        admin.call_route("DELETE", f"/v1/groups/{group}")

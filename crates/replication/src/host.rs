@@ -273,6 +273,7 @@ impl<M: StateMachine> ReplicaHost<M> {
         (host.scheduler.is_refusing_data, host.scheduler.live_bytes) =
             (host.has_refused_share, totals.get_stored_bytes());
         host.scheduler.record_bytes = totals.record_bytes;
+        storage.set_reserved_bytes(totals.reserved_bytes);
         // The scheduler visits the copies only if it stages or classifies their rows.
         let copies = table.iter_copies_mut().inspect(|copy| self.unmeasured.push(get_replica_key(copy.shard)));
         let is_started = host.scheduler.run(context.now, seed, storage, totals.unstaged_bytes, copies);

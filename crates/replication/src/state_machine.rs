@@ -75,11 +75,16 @@ pub trait StateMachine: Sized {
         false
     }
 
-    /// Estimates the size of the records and the live rows.
+    /// Estimates the size of the records, the live rows and the reserved space.
     fn estimate_stored_bytes(&self) -> u64;
 
     /// Estimates the size of the records. It takes constant time.
     fn estimate_record_bytes(&self) -> u64 {
+        0
+    }
+
+    /// Returns the space for the later entries that this state has promised. It takes constant time.
+    fn get_reserved_bytes(&self) -> u64 {
         0
     }
 

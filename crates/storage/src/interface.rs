@@ -33,7 +33,8 @@ pub enum StorageHealth {
 /// How much the storage holds, and may hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Space {
-    /// The size of the state and the rows, in files and in memory. Dead rows count until a compaction drops them.
+    /// The size of the state and the rows, in files and in memory, and the reserved bytes. Dead rows count until a
+    /// compaction drops them.
     pub used_bytes: u64,
     /// The value of `used_bytes` at which the storage is full: the quota, or less if the file system has no room or
     /// writes are failing.
@@ -258,6 +259,9 @@ pub trait Storage: Send {
 
     /// Sets by how much the caller's records have grown since the last completed checkpoint, whether or not they are staged.
     fn set_state_growth(&mut self, byte_count: u64);
+
+    /// Sets the size of the writes that the caller cannot refuse later. It counts as used.
+    fn set_reserved_bytes(&mut self, byte_count: u64);
 
     /// Starts an atomic write that applies the staged changes and discards every log record appended so far.
     /// It implies [`Storage::start_sync`], and must not be called while a checkpoint is running.

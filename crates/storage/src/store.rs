@@ -72,6 +72,7 @@ pub struct Store<B> {
     checkpointed: Sizes,
     unstaged_bytes: u64,
     state_growth_bytes: u64,
+    reserved_bytes: u64,
     appended_bytes: u64,
     replayed_bytes: u64,
     turnover_bytes_per_second: u64,
@@ -99,6 +100,7 @@ impl<B: Backend> Store<B> {
             checkpointed: Sizes::default(),
             unstaged_bytes: 0,
             state_growth_bytes: 0,
+            reserved_bytes: 0,
             appended_bytes: 0,
             replayed_bytes: 0,
             turnover_bytes_per_second: 0,
@@ -335,6 +337,10 @@ impl<B: Backend> Storage for Store<B> {
         self.state_growth_bytes = byte_count;
     }
 
+    fn set_reserved_bytes(&mut self, byte_count: u64) {
+        self.reserved_bytes = byte_count;
+    }
+
     fn start_checkpoint(&mut self) {
         assert!(!self.is_checkpoint_running(), "start_checkpoint was called while a checkpoint is running");
         let (holes, replaced_ids) = (self.holes.stored.clone(), std::mem::take(&mut self.holes.replaced_ids));
@@ -413,7 +419,7 @@ impl<B: Backend> Storage for Store<B> {
         let stored_bytes = progress.segment_bytes.saturating_sub(progress.replaced_state_bytes);
         // It does so only for the stored records, so their growth counts twice.
         let added_state_bytes = state_bytes.saturating_sub(stored_state_bytes).max(2 * self.state_growth_bytes);
-        let used_bytes = stored_bytes + added_state_bytes + row_bytes;
+        let used_bytes = stored_bytes + added_state_bytes + row_bytes + self.reserved_bytes;
         Space { used_bytes, capacity_bytes: self.backend.get_capacity_bytes(used_bytes, self.external_bytes) }
     }
 }

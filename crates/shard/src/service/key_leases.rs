@@ -1,6 +1,7 @@
 //! Removes the keys whose lease has ended. The groups record those, so a new primary continues the work.
 
 use super::Server;
+use super::removal_space::RemovalCause;
 use super::scans::Scan;
 use crate::outbox::ShardOutput;
 use crate::state::entry::Entry;
@@ -22,13 +23,13 @@ impl Server<'_> {
         }
     }
 
-    /// Returns whether the groups of `range` have no ended lease left.
+    /// Returns whether the groups of `range` have no ended lease left that has space for its removal.
     pub(super) fn remove_leased_keys_in_range(&mut self, range: Range<HashPrefix>) -> bool {
         let groups = self.state.groups.iter_range(range).filter(|(_, group)| group.find_ended_lease().is_some());
         groups.map(|(name, _)| name.clone()).collect_vec().iter().all(|name| self.try_remove_leased_keys(name))
     }
 
-    /// Returns whether `name` has no ended lease left.
+    /// Returns whether `name` has no ended lease left that has space for its removal.
     fn try_remove_leased_keys(&mut self, name: &GroupName) -> bool {
         for _ in 0..MAX_STEP_REMOVAL_COUNT {
             let Some(group) = self.state.groups.get(name) else { return true };
@@ -37,6 +38,9 @@ impl Server<'_> {
                 return false;
             }
             let (key, sequence) = (key.to_owned(), group.get_next_sequence(&self.state.header));
+            if !self.take_removal_space(RemovalCause::EndedLease, key.len()) {
+                return true;
+            }
             let saved_at_ms = self.read_save_time();
             self.append_entry(Entry::RemoveLeasedKey { group: name.clone(), key: key.clone(), sequence, saved_at_ms });
             self.announce_removal(name, &key, owner, (sequence, saved_at_ms));

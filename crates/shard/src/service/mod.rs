@@ -16,6 +16,7 @@ mod notices;
 mod outputs;
 mod quorum;
 mod reconciler;
+mod removal_space;
 mod restore_space;
 mod restores;
 mod result_limit;
@@ -61,6 +62,7 @@ pub(crate) struct Service {
     result_allowance: usize,
     reviews: expiry::Reviews,
     restores: restores::Restores,
+    removal_space: removal_space::RemovalSpace,
     archive_views: archive_views::ArchiveViews,
     notices: notices::NoticeSchedule,
     decommissions: decommissions::Decommissions,
@@ -91,6 +93,7 @@ impl Service {
             self.prefix_check.as_ref().map(|check| check.deadline),
             self.calls.paced.poll_time,
             self.restores.retry_time,
+            self.removal_space.retry_time,
             self.archive_views.expiry_time,
             self.key_counter.retry_time,
             self.decommissions.deadline,
@@ -193,6 +196,7 @@ impl Server<'_> {
         self.limit_session_results();
         self.run_decommissions();
         self.run_absent_backlog();
+        self.review_removal_space();
         self.run_scans();
         self.resume_removal_waiters();
         self.run_session_reviews();

@@ -92,6 +92,7 @@ impl Server<'_> {
             ..
         })
         | Entry::DeviceSend(..)
+        | Entry::RemoveLeasedKey { .. }
         | Entry::Restore(_) = entry
         {
             self.log.record_new_data();

@@ -20,14 +20,19 @@ impl Server<'_> {
 
     /// Returns how many more recipients may be restored. On a full disk, each one that leaves memory makes room for another.
     pub(super) fn update_restore_allowance(&mut self) -> u64 {
-        let (space, count, directory) = (self.get_space(), self.state.sizes.recipient_count, self.context.directory);
+        let (space, count) = (self.get_space(), self.state.sizes.recipient_count);
+        let allowed_count =
+            ((space.get_free_bytes() + self.get_overdraft_bytes()) / RESTORED_BYTES).max(MIN_ALLOWED_COUNT);
         let full_count = &mut self.service.restores.full_recipient_count;
         *full_count = (space.get_free_bytes() == 0).then(|| full_count.unwrap_or(count));
+        (full_count.unwrap_or(count) + allowed_count).saturating_sub(count)
+    }
+
+    /// Returns this shard's part of the overdraft of a full disk.
+    pub(super) fn get_overdraft_bytes(&self) -> u64 {
+        let directory = self.context.directory;
         let copy_count = directory.shard_count() * usize::from(directory.settings().replica_count);
         let local_count = copy_count.div_ceil(directory.storage_host_count().max(1)).min(directory.shard_count());
-        let overdraft_bytes =
-            MAX_OVERDRAFT_BYTES.min(space.capacity_bytes / OVERDRAFT_DIVISOR) / local_count.max(1) as u64;
-        let allowed_count = ((space.get_free_bytes() + overdraft_bytes) / RESTORED_BYTES).max(MIN_ALLOWED_COUNT);
-        (full_count.unwrap_or(count) + allowed_count).saturating_sub(count)
+        MAX_OVERDRAFT_BYTES.min(self.get_space().capacity_bytes / OVERDRAFT_DIVISOR) / local_count.max(1) as u64
     }
 }

@@ -82,7 +82,7 @@ impl ShardState {
                                 group.admins.set_role(peer, false);
                             }
                             group.drop_recipient(peer, header);
-                            group.end_key_leases(peer);
+                            group.end_key_leases(peer, header);
                         }
                         group.trim_messages(header);
                     });
@@ -411,6 +411,7 @@ fn apply_effect(
         }
         Effect::Leave(peer) => {
             group.remove_member(peer, index);
+            group.end_key_leases(peer, header);
             group.end_span(header);
         }
         Effect::SetAdmin { peer, is_admin } => group.admins.set_role(peer, is_admin),

@@ -280,7 +280,8 @@ impl StateMachine for ShardState {
                     Some(group) if !group.is_valid() => {
                         return Err(StorageError(format!("the record of group {name:?} is inconsistent")));
                     }
-                    group => {
+                    mut group => {
+                        group.iter_mut().for_each(Group::restore_ended_leases);
                         let deleted = group.iter().flat_map(|group| group.iter_deleted((0, u64::MAX)));
                         self.erased_keys.extend(deleted.map(|sequence| rows::get_message_key(&name, sequence).into()));
                         self.replace_group(name, group)
@@ -387,11 +388,16 @@ impl StateMachine for ShardState {
     fn estimate_stored_bytes(&self) -> u64 {
         (self.sizes.get_stored_bytes() - self.estimate_dropped_bytes()).saturating_add(
             self.estimate_record_bytes()
+                + self.sizes.reserved_bytes
                 + self.segments.estimate_location_bytes()
                 + (ARCHIVED_BYTES - LOCATOR_BYTES) * self.archive.len() as u64
                 + self.header.archived_name_length.estimate_total_bytes(self.archive.get_former_member_count())
                 + self.header.generations.get_name_bytes(),
         )
+    }
+
+    fn get_reserved_bytes(&self) -> u64 {
+        self.sizes.reserved_bytes
     }
 
     fn estimate_record_bytes(&self) -> u64 {

@@ -2,6 +2,7 @@
 
 use crate::harness::{CALLER, DAY, Harness};
 use crate::operations::{CALLER_ID, CallResult, SECOND, create_text_send};
+use crate::quotas::QUOTA_BYTES;
 use listcast_directory::Change;
 use listcast_group::{CreateOptions, ErrorCode, GroupSettings, Operation, Response, SendOptions};
 use listcast_wire::PeerId;
@@ -108,4 +109,78 @@ fn calls_after_a_leave_follow_the_removal_of_all_its_keys() {
         assert!(!is_read_first || harness.list_present_keys().is_empty());
         assert_eq!(harness.send_leased(CALLER, "presence", "next"), Ok(Response::Sent { sequence: 4001 }));
     }
+}
+
+fn create_long_key(number: u64) -> String {
+    format!("{number:0250}")
+}
+
+/// Returns a harness with the `key_count` long keys of `OWNER`, or as many as fit into `quota_bytes`, and their count.
+fn create_long_leases(quota_bytes: u64, key_count: u64) -> (Harness, u64) {
+    let mut harness = Harness::with_presence_group();
+    harness.disk.set_quota(Some(quota_bytes));
+    let is_saved = |number: &u64| harness.send_leased(OWNER, "presence", &create_long_key(*number)).is_ok();
+    let saved_count = (0..key_count).take_while(is_saved).count() as u64;
+    (harness, saved_count)
+}
+
+#[test]
+fn end_of_leases_at_the_storage_limit_removes_all_keys_within_the_quota() {
+    for is_decommissioned in [false, true] {
+        let (mut harness, mut key_count) = create_long_leases(QUOTA_BYTES, 0);
+        // The growth of the records counts twice until a checkpoint, so the limit is reached in rounds.
+        for _ in 0..10 {
+            while harness.send_leased(OWNER, "presence", &create_long_key(key_count)).is_ok() {
+                key_count += 1;
+            }
+            harness.advance_time(20 * SECOND);
+        }
+        if is_decommissioned {
+            harness.announce_change(Change::Decommission { peer_id: OWNER_ID });
+        } else {
+            harness.call_as_peer(OWNER, "presence", Operation::Leave { peer: None }).unwrap();
+        }
+        harness.advance_time(20 * SECOND);
+        assert_eq!(harness.describe_group("presence").last_sequence, 2 * key_count);
+        assert!(harness.get_stored_bytes() <= QUOTA_BYTES, "{} bytes are stored", harness.get_stored_bytes());
+    }
+}
+
+#[test]
+fn leased_keys_wait_for_space_that_another_program_has_taken() {
+    for (key_count, is_deleted) in [(1000, false), (2000, false), (2000, true)] {
+        let (mut harness, _) = create_long_leases(u64::MAX, key_count);
+        harness.disk.set_quota(Some(100_000));
+        harness.advance_time(10 * SECOND);
+        let old_bytes = harness.get_stored_bytes();
+        harness.call_as_peer(OWNER, "presence", Operation::Leave { peer: None }).unwrap();
+        harness.advance_time(10 * SECOND);
+        let new_bytes = harness.get_stored_bytes();
+        assert!(new_bytes < old_bytes + 64_000, "{old_bytes} bytes have grown to {new_bytes}");
+        assert_eq!(harness.call_group("presence", Operation::Describe), Err(ErrorCode::StorageFull));
+        if is_deleted {
+            harness.call_group("presence", Operation::Delete).unwrap();
+            continue;
+        }
+        harness.restart_intact_host();
+        harness.disk.set_quota(None);
+        harness.advance_time(SECOND);
+        assert_eq!(harness.describe_group("presence").last_sequence, 2 * key_count);
+        harness.restart_intact_host();
+        assert!(harness.list_present_keys().is_empty());
+    }
+}
+
+#[test]
+fn full_disk_takes_a_bounded_size_of_removals_by_calls() {
+    let (mut harness, key_count) = create_long_leases(u64::MAX, 1000);
+    harness.disk.set_quota(Some(100_000));
+    let mut remove_key = |number: u64| {
+        let options =
+            SendOptions { idempotency_key: Some(number.to_string()), ..create_options(&create_long_key(number)) };
+        harness.call_group("presence", create_text_send("", options))
+    };
+    assert_eq!(remove_key(key_count), Err(ErrorCode::StorageFull));
+    let removed_count = (0..key_count).take_while(|&number| remove_key(number).is_ok()).count();
+    assert!((20..100).contains(&removed_count), "{removed_count} keys were removed");
 }

@@ -55,7 +55,7 @@ impl Server<'_> {
         let name = &call.group;
         match &call.operation {
             // A read is logged for its place in the order, and evaluated with each answer.
-            operation if operation.is_read() => Ok((0, None)),
+            operation if operation.is_read() => require(!self.has_ended_lease(name), DiskFull).map(|()| (0, None)),
             &Operation::Create { ref members, is_open } => {
                 self.decide_create(name, members, CreateOptions { is_open, ..CreateOptions::default() }.into(), row)
             }

@@ -140,7 +140,10 @@ impl Server<'_> {
             {
                 return false;
             }
-            CallStatus::Duplicate(Ok(_)) if received.prerequisites.lacks_space => {
+            CallStatus::Duplicate(Ok(_))
+                if received.prerequisites.lacks_space
+                    || (received.call.operation.is_read() && self.has_ended_lease(&received.call.group)) =>
+            {
                 self.request_repetition(received.from, received.call.group.clone())
             }
             CallStatus::Duplicate(verdict) => {

@@ -5,6 +5,7 @@
 
 use super::require;
 use crate::service::Server;
+use crate::service::removal_space::RemovalCause;
 use crate::state::Header;
 use crate::state::entry::Entry;
 use crate::state::group::{Group, KEY_ROW_BYTES, get_retained_size};
@@ -81,12 +82,20 @@ impl Server<'_> {
         sender: PeerId,
         send: SendRef,
     ) -> Result<u64, Refusal> {
-        require(self.get_free_bytes() > 0, DiskFull)?;
+        require(!self.has_ended_lease(name), DiskFull)?;
+        let is_removal = strip_headers(sender, send.payload).is_empty();
+        let has_value = |key: &&str| self.state.groups[name].get_compaction().is_some_and(|next| next.has_value(key));
+        let removed_key = send.key.filter(|_| is_removal).filter(has_value);
+        let has_space = match removed_key {
+            Some(key) => self.take_removal_space(RemovalCause::Call, key.len() + send.payload.len()),
+            None => self.get_free_bytes() > 0,
+        };
+        require(has_space, DiskFull)?;
         let group = &self.state.groups[name];
         let keyed = group.get_compaction().zip(send.key);
-        let is_removal = strip_headers(sender, send.payload).is_empty();
         require(is_removal || keyed.is_none_or(|(compaction, key)| compaction.has_room_for_value(key)), TooManyKeys)?;
-        let (share, key_bytes) = (self.get_share(group), send.idempotency_key.map_or(0, |_| KEY_ROW_BYTES));
+        let key_bytes = if send.idempotency_key.is_some() && removed_key.is_none() { KEY_ROW_BYTES } else { 0 };
+        let share = self.get_share(group);
         // The exact growth needs scans of the recipients, which are only worth it near a limit.
         if compute_excess(group, share, (get_retained_size(send.key, send.payload), key_bytes)) == [0; 2]
             && count_excess_messages(group, 1, &self.state.header) == 0

@@ -5,6 +5,7 @@ use super::ReceivedCall;
 use super::decisions::get_protected_sequence;
 use super::devices::{list_device_locators, may_start_group, needs_last_sequence};
 use crate::service::Server;
+use crate::service::removal_space::RemovalCause;
 use crate::state::archive::Locator;
 use crate::state::call_history::CallStatus;
 use crate::state::entry::MAX_COUNTER;
@@ -185,9 +186,10 @@ impl Server<'_> {
     }
 
     /// Returns false while the call's group has keys whose lease has ended. So no call sees a part of those removals, or
-    /// takes a sequence among them. Acks depend on neither.
+    /// takes a sequence among them. Acks depend on neither. Without space for the removals, sends and reads are refused
+    /// instead, and the calls that free space proceed.
     pub(super) fn poll_key_removals(&mut self, ReceivedCall { caller, call, .. }: &ReceivedCall) -> bool {
-        let is_ready = !self.has_ended_lease(&call.group)
+        let is_ready = !self.is_removing_leased_keys(&call.group)
             || matches!(call.operation, Operation::Ack { .. } | Operation::DeviceAcks(_));
         if !is_ready {
             self.service.calls.waiting.removal_waiters.entry(call.group.clone()).or_default().insert(*caller);
@@ -195,14 +197,18 @@ impl Server<'_> {
         is_ready
     }
 
-    fn has_ended_lease(&self, name: &GroupName) -> bool {
+    fn is_removing_leased_keys(&self, name: &GroupName) -> bool {
+        self.has_ended_lease(name) && self.has_removal_space(RemovalCause::EndedLease)
+    }
+
+    pub(super) fn has_ended_lease(&self, name: &GroupName) -> bool {
         self.state.groups.get(name).is_some_and(|group| group.find_ended_lease().is_some())
     }
 
     /// Must follow each step of the removal of leased keys.
     pub(in crate::service) fn resume_removal_waiters(&mut self) {
         for (name, callers) in std::mem::take(&mut self.service.calls.waiting.removal_waiters) {
-            if self.has_ended_lease(&name) {
+            if self.is_removing_leased_keys(&name) {
                 self.service.calls.waiting.removal_waiters.insert(name, callers);
             } else {
                 self.service.calls.waiting.ready_keys.extend(callers.into_iter().map(|caller| (caller, name.clone())));

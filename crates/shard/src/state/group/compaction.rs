@@ -254,13 +254,20 @@ impl Compaction {
         let keys = self.latest.by_sequence.iter().flat_map(|inverse| inverse.iter_part(number));
         part.keys.extend(keys.map(|(sequence, key)| (sequence, key.clone(), None)));
         part.sizes.extend(self.sizes.iter_part(number).map(|(sequence, &size)| (sequence, size)));
-        part.transient.extend(self.transient.iter_part(number).map(|(sequence, key)| (sequence, key.clone())));
+        // A removal's key is among the part's keys unless it is empty, so a removal takes no more space than its value.
+        let transient = self.transient.iter_part(number);
+        part.transient.extend(transient.map(|(sequence, key)| (sequence, key.as_ref().map(|_| "".into()))));
     }
 
     /// Replaces all elements by those of `all`, and marks no part as changed.
     pub(super) fn restore_parts(&mut self, all: Part) {
+        let (sizes, mut transient) = (all.sizes.into_iter().collect(), BTreeMap::from_iter(all.transient));
+        for (sequence, key, _) in &all.keys {
+            if let Some(Some(removed_key)) = transient.get_mut(sequence) {
+                removed_key.clone_from(key);
+            }
+        }
         let latest = all.keys.into_iter().map(|(sequence, key, _)| (key, sequence)).collect();
-        let (sizes, transient) = (all.sizes.into_iter().collect(), all.transient.into_iter().collect());
         *self = Self::from((latest, sizes, transient, self.byte_count, self.last_leave_sequence));
         self.set_parted(true);
         self.drain_changed_parts(&mut Vec::new());

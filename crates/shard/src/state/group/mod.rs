@@ -33,6 +33,7 @@ pub(crate) use admins::Admins;
 pub(crate) use archive_view::{ArchiveView, MAX_BACKLOG_HOLDER_COUNT, MAX_VIEW_LENGTH};
 pub(crate) use expiry::{CLOCK_PRECISION_MILLIS, get_tick_millis};
 pub(crate) use idleness::ACK_DELAY_MILLIS;
+pub(crate) use key_leases::estimate_removal_bytes;
 pub(crate) use keys::{KEY_ROW_BYTES, KeyOrigin};
 pub(crate) use messages::{StoredMessage, get_retained_size};
 pub(crate) use parted_map::PartNumber;
@@ -173,6 +174,8 @@ pub(crate) struct Sizes {
     pub key_bytes: u64,
     /// An estimate of the size of the further admins, the compact keys and the deleted messages in the record.
     pub list_bytes: u64,
+    /// The space for the removals of the leased keys.
+    pub reserved_bytes: u64,
     /// The memory of the messages that have no row yet.
     pub unstored_bytes: u64,
 }
@@ -192,6 +195,7 @@ impl Sizes {
         replace(&mut self.compact_bytes, old.compact_bytes, new.compact_bytes);
         replace(&mut self.key_bytes, old.key_bytes, new.key_bytes);
         replace(&mut self.list_bytes, old.list_bytes, new.list_bytes);
+        replace(&mut self.reserved_bytes, old.reserved_bytes, new.reserved_bytes);
         replace(&mut self.unstored_bytes, old.unstored_bytes, new.unstored_bytes);
     }
 }
@@ -276,6 +280,7 @@ impl Group {
             compact_bytes: retained_bytes - self.backlog.byte_count,
             key_bytes: self.keys.get_byte_count(),
             list_bytes: compact_key_bytes + self.estimate_tombstone_bytes(),
+            reserved_bytes: self.estimate_lease_removal_bytes(),
             unstored_bytes: self.unstored_bytes,
         };
         // The admins of a deleted group stay only while it has something else.
@@ -462,7 +467,6 @@ impl Group {
     pub(super) fn remove_member(&mut self, peer: PeerId, index: u64) {
         if let Some(member) = self.members.remove(get_sort_key(peer)) {
             self.end_membership(member, index);
-            self.end_key_leases(peer);
         }
     }
 

@@ -119,6 +119,7 @@ impl Group {
             let owners = all.keys.iter().filter_map(|(_, key, owner)| Some((key.clone(), (*owner)?)));
             extras.key_leases.iter_mut().for_each(|leases| leases.restore_owners(owners.clone().collect()));
             compaction.restore_parts(all);
+            self.restore_ended_leases();
         }
         Some(())
     }
