@@ -25,7 +25,7 @@ pub(crate) trait Directory {
     /// Makes the next read of these bytes come from the device. A `byte_count` of 0 means the rest of the file.
     fn evict_from_cache(&self, _name: &str, _offset: u64, _byte_count: usize) {}
 
-    /// A failure only wastes space until the next open.
+    /// A failure is retried in the background, and at the next open.
     fn remove_file(&mut self, name: &str);
 
     fn list_names(&self) -> io::Result<Vec<String>>;

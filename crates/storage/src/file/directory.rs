@@ -3,7 +3,8 @@
 use super::capacity::release_reserve_file;
 use super::disk::{Disk, sync_directory};
 use crate::directory::Directory;
-use std::fs::{self, File, OpenOptions};
+use std::collections::BTreeSet;
+use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -36,11 +37,17 @@ pub(super) struct FileDirectory {
     /// Present while the engine thread runs. Each write then has a thread of its own, which calls this at its end.
     pub(super) on_written: Option<Arc<dyn Fn() + Send + Sync>>,
     running_write: Option<Receiver<(Arc<Write>, io::Result<()>)>>,
+    /// The files whose removal has failed. They take space, and may have erased rows.
+    unremoved_names: BTreeSet<String>,
 }
 
 impl FileDirectory {
     pub(super) fn new(path: &Path, disk: Arc<dyn Disk>) -> Self {
-        Self { path: path.into(), disk, on_written: None, running_write: None }
+        Self { path: path.into(), disk, on_written: None, running_write: None, unremoved_names: BTreeSet::new() }
+    }
+
+    pub(super) fn retry_removals(&mut self) {
+        self.unremoved_names.clone().iter().for_each(|name| self.remove_file(name));
     }
 }
 
@@ -109,8 +116,13 @@ impl Directory for FileDirectory {
     }
 
     fn remove_file(&mut self, name: &str) {
-        if let Err(error) = fs::remove_file(self.path.join(name)) {
-            tracing::debug!(directory = ?self.path, name, %error, "cannot remove a file");
+        match self.disk.remove_file(&self.path.join(name)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                if self.unremoved_names.insert(name.into()) {
+                    tracing::warn!(directory = ?self.path, name, %error, "cannot remove a file; retrying");
+                }
+            }
+            _ => _ = self.unremoved_names.remove(name),
         }
     }
 

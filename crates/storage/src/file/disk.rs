@@ -27,6 +27,10 @@ pub(super) trait Disk: Send + Sync + std::fmt::Debug {
         std::fs::rename(source, destination)
     }
 
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        std::fs::remove_file(path)
+    }
+
     /// Fails at the process's limit on threads.
     fn spawn_writer(&self, write: Box<dyn FnOnce() + Send>) -> io::Result<()> {
         std::thread::Builder::new().name("listcast-rows".into()).spawn(write).map(drop)

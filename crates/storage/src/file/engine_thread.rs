@@ -187,6 +187,7 @@ impl EngineThread {
                 self.blocked_task.get_or_insert(Task::RewriteManifest);
             }
         }
+        self.engine.directory.retry_removals();
         if let Err(error) = self.engine.retry_lost_blocks() {
             tracing::debug!(%error, "cannot read the lost blocks again");
         }

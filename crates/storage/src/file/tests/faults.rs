@@ -25,6 +25,7 @@ struct Faults {
     /// The size of a file system that has only the subdirectories of this directory.
     file_system: Option<(u64, std::path::PathBuf)>,
     is_at_thread_limit: bool,
+    are_removals_failing: bool,
     /// A directory whose own file system is full, unlike those of its subdirectories.
     full_directory: Option<std::path::PathBuf>,
 }
@@ -71,6 +72,14 @@ impl Disk for FaultyDisk {
     fn sync_file(&self, _: &File) -> io::Result<()> {
         wait_until(|| !is_current_thread(self.0.lock().blocked_sync_thread));
         if is_current_thread(self.0.lock().failing_sync_thread) { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        if self.0.lock().are_removals_failing {
+            Err(rustix::io::Errno::IO.into())
+        } else {
+            SystemDisk.remove_file(path)
+        }
     }
 
     fn spawn_writer(&self, write: Box<dyn FnOnce() + Send>) -> io::Result<()> {
@@ -434,4 +443,22 @@ fn space_is_that_of_the_storage_if_it_is_a_mount_point() {
     append_durably(&mut fixture.open_storage(), b"record");
     fixture.set_faults(Faults { full_directory: Some(fixture.parent.path().into()), ..Faults::default() });
     assert!(!fixture.open_storage().get_space().is_scarce());
+}
+
+#[test]
+fn failed_removal_of_a_segment_is_retried() {
+    let fixture = Fixture::create();
+    let (mut storage, directory) = (fixture.open_storage(), fixture.parent.path().join("storage"));
+    let count_segments = || {
+        let names = directory.read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+        names.filter(|name| name.to_string_lossy().starts_with(crate::segment::FILE_PREFIX)).count()
+    };
+    storage.put_row(b"key", 1, b"value");
+    run_checkpoint(&mut storage);
+    fixture.set_faults(Faults { are_removals_failing: true, ..Faults::default() });
+    storage.discard_rows(KeyRange::all().into());
+    run_checkpoint(&mut storage);
+    assert_eq!(count_segments(), 1);
+    fixture.set_faults(Faults::default());
+    wait_until(|| count_segments() == 0);
 }
