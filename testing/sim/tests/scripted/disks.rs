@@ -126,7 +126,7 @@ fn substitute_without_room_for_the_backlog_leaves_space_for_sends() -> TestResul
         (configuration.settings.replica_count, configuration.settings.write_quorum) = (3, 2)
     };
     // The two survivors meet the floor, so no copy starts.
-    check_substitute_margin(configure, 0..SMALL_QUOTA_BYTES)
+    check_substitute_margin(configure, 0..1)
 }
 
 #[test]
