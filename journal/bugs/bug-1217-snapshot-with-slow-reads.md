@@ -6,6 +6,6 @@
 
 **Cause,** by reading: The snapshot waited for one lookup per page, and a batch of 256 made the primary's disk count as stalled. The fix had been measured only on fast disks.
 
-**Fix.** That of 1427 is undone. Smaller batches would avoid the stall, but the shard would still wait for every lookup.
+**Fix.** That of 1427 is undone. Smaller batches would avoid the stall, but the shard would still wait for every lookup. Its later fix reads nothing for a snapshot.
 
 **Test.** tests/availability/test_slow_archive_reads.py.

@@ -112,7 +112,6 @@ def test_restore_gives_lost_gap_to_member_that_returns_after_the_retention_perio
     assert any(event.get("reason") == "lost" for event in events), summarize_events(events)
 
 
-@pytest.mark.known_issue(1427, is_intermittent=True)
 def test_giving_up_a_backlog_keeps_long_absent_members(start_cluster):
     """The last complete replica is lost while its new backup copies the backlog."""
     cluster = start_cluster(5, 1, init_arguments=["--shards=1", "--replicas=2", "--write-quorum=2"])

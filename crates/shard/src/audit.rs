@@ -125,7 +125,9 @@ pub fn audit_restored_shards(
             let value_keys = sequences
                 .filter(|&next| !group.is_sealable(next) && group.find_deleted(next).is_none())
                 .map(|next| rows::get_message_key(name, next));
-            let mut keys = value_keys.chain(state.list_all_archived(name).into_iter().map(rows::get_archive_key));
+            let mut locators = state.list_all_archived(name);
+            locators.retain(|&locator| state.archive.find_page_record(locator).is_none());
+            let mut keys = value_keys.chain(locators.into_iter().map(rows::get_archive_key));
             if let Some(key) = keys.find(|key| !rows.contains_key(&key[..])) {
                 return Err(format!("{name:?} lacks the row {}", key.escape_ascii()));
             }

@@ -3,13 +3,13 @@
 
 use super::Server;
 use super::row_scan::RowScan;
-use crate::state::archive::Locator;
+use crate::state::archive::{ArchivedRecipient, Locator};
 use crate::state::entry::Entry;
 use crate::state::group::{ArchiveView, MAX_VIEW_LENGTH, Recipient};
 use crate::state::rows;
 use itertools::Itertools;
 use listcast_group::{GroupName, Sequence};
-use listcast_storage::{Read, ReadId, ReadResult, Row};
+use listcast_storage::{Read, ReadId, ReadResult};
 use listcast_wire::{Threshold, ThresholdKind, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -214,7 +214,12 @@ impl Server<'_> {
         let is_complete = result.is_complete;
         if is_complete {
             scan.add_result(result);
-            self.insert_rows_into_view(&name, std::iter::from_fn(|| scan.pop_row()));
+            let (locator, rows) = (*locators.last()?, std::iter::from_fn(|| scan.pop_row()));
+            let archived = match self.state.archive.find_page_record(locator) {
+                Some(page) => rows::decode_archive_row(locator, page),
+                None => rows.flat_map(|row| rows::decode_scanned_archive_row(&row)).collect(),
+            };
+            self.insert_archived_into_view(&name, archived);
         }
         if self.service.archive_views.views.get(&name)?.unread.count == 0 {
             return None;
@@ -230,13 +235,11 @@ impl Server<'_> {
         None
     }
 
-    fn insert_rows_into_view(&mut self, name: &GroupName, rows: impl Iterator<Item = Row>) {
+    fn insert_archived_into_view(&mut self, name: &GroupName, found: Vec<(Locator, ArchivedRecipient)>) {
         let (views, mut recipients) = (&mut self.service.archive_views, Vec::new());
-        for row in rows {
-            for (locator, archived) in rows::decode_scanned_archive_row(&row) {
-                if views.remove_locator(name, locator) && archived.group == *name {
-                    recipients.push((archived.recipient, archived.hold_id));
-                }
+        for (locator, archived) in found {
+            if views.remove_locator(name, locator) && archived.group == *name {
+                recipients.push((archived.recipient, archived.hold_id));
             }
         }
         self.insert_into_view(name, recipients);

@@ -337,6 +337,7 @@ impl Server<'_> {
         let (is_unfinished, old_length) = (peers.len() >= MAX_ARCHIVED_COUNT, self.state.archive.len());
         peers.iter().for_each(|&(peer, _)| self.service.restores.forget_absent_clock(name, peer));
         self.append_untimed_entry(Entry::ArchiveAbsent { group: name.clone(), peers });
+        self.record_new_pages();
         self.handle_recipient_change(name, Some(first_peer));
         is_unfinished && self.state.archive.len() > old_length
     }

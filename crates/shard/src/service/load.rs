@@ -79,6 +79,7 @@ impl Server<'_> {
     fn is_oversized_without(&self, group_sizes: Sizes) -> bool {
         let state_bytes = self.state.sizes.estimate_record_bytes(self.state.groups.len())
             + self.state.sizes.list_bytes
+            + self.state.archive.page_records.estimate_stored_bytes()
             + (size_of::<Locator>() * self.state.archive.len()) as u64;
         state_bytes > MAX_STATE_BYTES + group_sizes.estimate_record_bytes(1) + group_sizes.list_bytes
             || self.state.sizes.compact_bytes > MAX_COMPACT_BYTES + group_sizes.compact_bytes

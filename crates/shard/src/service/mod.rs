@@ -14,6 +14,7 @@ mod load;
 mod namespaces;
 mod notices;
 mod outputs;
+mod page_records;
 mod quorum;
 mod reconciler;
 mod removal_space;
@@ -62,6 +63,7 @@ pub(crate) struct Service {
     result_allowance: usize,
     reviews: expiry::Reviews,
     restores: restores::Restores,
+    page_reader: page_records::PageReader,
     removal_space: removal_space::RemovalSpace,
     archive_views: archive_views::ArchiveViews,
     notices: notices::NoticeSchedule,
@@ -93,6 +95,7 @@ impl Service {
             self.prefix_check.as_ref().map(|check| check.deadline),
             self.calls.paced.poll_time,
             self.restores.retry_time,
+            self.page_reader.retry_time,
             self.removal_space.retry_time,
             self.archive_views.expiry_time,
             self.key_counter.retry_time,
@@ -210,6 +213,7 @@ impl Server<'_> {
         self.run_archive_views();
         self.run_restores();
         self.run_archive_views();
+        self.read_unrecorded_page();
     }
 
     fn start_read(&mut self, read: Read, max_bytes: usize) -> ReadId {
@@ -230,6 +234,7 @@ impl Server<'_> {
             .and_then(|result| self.handle_prefix_read(id, result))
             .and_then(|result| self.handle_view_read(id, result))
             .and_then(|result| self.handle_key_read(id, result))
+            .and_then(|result| self.handle_unrecorded_page_read(id, result))
             .and_then(|result| self.handle_restore_read(id, result));
     }
 }

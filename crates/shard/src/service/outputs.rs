@@ -92,6 +92,7 @@ impl Server<'_> {
             ..
         })
         | Entry::DeviceSend(..)
+        | Entry::AddPageRecords(_)
         | Entry::RemoveLeasedKey { .. }
         | Entry::Restore(_) = entry
         {

@@ -137,8 +137,9 @@ impl Server<'_> {
     /// Returns `result` unless it belongs to a restore.
     pub(super) fn handle_restore_read(&mut self, id: ReadId, result: ReadResult) -> Option<ReadResult> {
         let Some(mut locators) = self.service.restores.reads.remove(&id) else { return Some(result) };
-        if let Some(row) = result.rows.last().filter(|_| result.is_complete) {
-            let mut recipients = rows::decode_archive_row(locators[0], &row.value);
+        let row = result.rows.last().filter(|_| result.is_complete).map(|row| &row.value[..]);
+        if let Some(value) = self.state.archive.find_page_record(locators[0]).or(row) {
+            let mut recipients = rows::decode_archive_row(locators[0], value);
             let stored_count = recipients.len();
             recipients.retain(|(locator, _)| self.state.archive.contains(*locator));
             // A page that would be over half obsolete is restored whole, and its members get a new one.

@@ -64,6 +64,9 @@ impl ShardState {
                 self.archive_recipients((storage, index), &name, peers);
             }
             Entry::ArchiveAbsent { group: name, peers } => self.archive_recipients((storage, index), &name, peers),
+            Entry::AddPageRecords(pages) => {
+                pages.iter().for_each(|(row_hash, page)| self.archive.add_page_record(*row_hash, page));
+            }
             Entry::FoldNotices(peers) => peers.into_iter().for_each(|peer| self.fold_notice(peer)),
             Entry::UnfoldNotice(peer) => self.unfold_notice(peer, index),
             Entry::ClearNotices(notices) => {
@@ -277,6 +280,7 @@ impl ShardState {
     }
 
     fn archive_recipients(&mut self, (storage, index): Target, name: &GroupName, peers: Vec<(PeerId, ClockMillis)>) {
+        self.archive.new_pages.clear();
         let Some(group) = self.groups.get(name) else { return };
         let peers = peers.into_iter().map(|(peer, clock)| (peer, clock.min(self.header.clock)));
         let peers = peers.unique_by(|&(peer, _)| Locator::for_former_member(name, peer));
@@ -317,7 +321,9 @@ impl ShardState {
         for (page_number, mut members) in page_values {
             let get_locator =
                 |member: &ArchivedRecipient| Locator::for_member(name, page_number, member.recipient.peer);
-            storage.put_row(&rows::get_archive_key(get_locator(&members[0])), index, &encode_page(&mut members));
+            let (locator, page) = (get_locator(&members[0]), encode_page(&mut members));
+            storage.put_row(&rows::get_archive_key(locator), index, &page);
+            self.archive.new_pages.push((locator.get_row_hash(), page.into()));
             self.archive.insert_page(members.iter().map(get_locator), index);
         }
     }

@@ -4,7 +4,9 @@ use super::entry::{ClockMillis, MAX_COUNTER};
 use super::generations::MAX_GENERATION_COUNT;
 use super::group::Recipient;
 use super::hash_ordered_map::{HashPrefix, get_hash_prefix};
+use super::page_records::PageRecords;
 use super::sorted_set::{Keyed, SortedSet};
+use bytes::Bytes;
 use itertools::Itertools;
 use listcast_directory::ShardId;
 use listcast_group::{GroupName, Sequence};
@@ -68,6 +70,11 @@ pub(super) fn hash_peer(peer: PeerId) -> u32 {
 
 fn get_address(hash: u64) -> u64 {
     hash >> (u64::BITS - ADDRESS_BITS)
+}
+
+/// Returns the first hash of the address after that of `row_hash`.
+pub(crate) fn get_next_row_hash(row_hash: u64) -> Option<u64> {
+    (row_hash | u64::MAX >> ADDRESS_BITS).checked_add(1)
 }
 
 fn get_page_address(name: &GroupName, page_number: u32) -> u64 {
@@ -221,6 +228,10 @@ pub(crate) struct Archive {
     page_lengths: BTreeMap<u64, u32>,
     /// The index of the entry that has put each of those pages, if this process has applied it.
     page_indexes: BTreeMap<u64, u64>,
+    /// Has only pages of `page_lengths`.
+    pub page_records: PageRecords,
+    /// The hashes and the values of the pages that were put last, for the primary to log as records. It is not stored.
+    pub new_pages: Vec<(u64, Bytes)>,
     /// The buckets that have changed since their record was last stored.
     pub(super) dirty_buckets: BTreeSet<Bucket>,
 }
@@ -243,10 +254,12 @@ impl Archive {
         self.page_lengths.get(&get_address(row_hash)).map_or(0, |&length| length as usize)
     }
 
-    /// Returns whether the page that the entry at `index` has put at `row_hash` may have an archived member. Addresses are
-    /// reused, and a compaction drops a replaced row by itself only if it reads the newer one too.
-    pub(super) fn is_page_live(&self, row_hash: u64, index: u64) -> bool {
+    /// Returns whether the page that the entry at `index` has put at `row_hash` may have an archived member, and has no
+    /// record. Addresses are reused, and a compaction drops a replaced row by itself only if it reads the newer one
+    /// too.
+    pub fn is_page_live(&self, row_hash: u64, index: u64) -> bool {
         self.get_page_length(row_hash) > 0
+            && self.page_records.find_page(row_hash).is_none()
             && self.page_indexes.get(&get_address(row_hash)).is_none_or(|&last_index| index >= last_index)
     }
 
@@ -256,6 +269,30 @@ impl Archive {
             self.insert(locator, 0);
             self.page_indexes.insert(locator.get_address(), index);
         }
+    }
+
+    /// Skips a page without members, such as one of the other half of a split.
+    pub(super) fn add_page_record(&mut self, row_hash: u64, page: &[u8]) {
+        if self.get_page_length(row_hash) > 0 {
+            self.page_records.set_record(Locator::for_page(row_hash).get_row_hash(), page);
+        }
+    }
+
+    /// Returns the page of `locator` if a record has replaced its row, which may then be absent or an earlier one.
+    pub fn find_page_record(&self, locator: Locator) -> Option<&[u8]> {
+        self.page_records.find_page(locator.get_row_hash()).filter(|_| locator.is_member())
+    }
+
+    pub fn lacks_page_records(&self) -> bool {
+        self.page_records.len() < self.page_lengths.len()
+    }
+
+    /// Returns a locator in the first page from `first_hash` on that has no record.
+    pub fn find_unrecorded_page(&self, first_hash: u64) -> Option<Locator> {
+        let pages =
+            self.page_lengths.range(get_address(first_hash)..).map(|(address, _)| Locator(MEMBER_FLAG | address));
+        let mut recorded_hashes = self.page_records.iter_hashes(Locator::for_page(first_hash).get_row_hash());
+        pages.into_iter().find(|page| recorded_hashes.next() != Some(page.get_row_hash()))
     }
 
     pub(super) fn find_free_page_number(&self, name: &GroupName, first_number: u32) -> Option<u32> {
@@ -313,6 +350,9 @@ impl Archive {
     pub(super) fn remove(&mut self, locator: Locator) -> bool {
         let is_removed = self.remove_slot(locator);
         self.dirty_buckets.extend(is_removed.then_some((locator.0 >> BUCKET_SHIFT) as Bucket));
+        if locator.is_member() && self.get_page_length(locator.get_row_hash()) == 0 {
+            self.page_records.set_record(locator.get_row_hash(), &[]);
+        }
         is_removed
     }
 
@@ -348,7 +388,8 @@ impl Archive {
             (self.page_lengths.split_off(&first_address), self.page_indexes.split_off(&first_address));
         let member_count = page_lengths.values().map(|&length| length as usize).sum();
         self.member_count -= member_count;
-        let mut other = Self { slots, member_count, page_lengths, page_indexes, dirty_buckets: BTreeSet::new() };
+        let page_records = self.page_records.split_off(*shard.get_hash_range().start());
+        let mut other = Self { slots, member_count, page_lengths, page_indexes, page_records, ..Self::default() };
         other.mark_all_dirty();
         other
     }

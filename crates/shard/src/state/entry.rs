@@ -124,6 +124,8 @@ pub(crate) enum Entry {
     AdoptVersion6Rules,
     /// Forgets the least recently used session of each element. It needs protocol version 6.
     ForgetSessions(Vec<PeerId>),
+    /// Moves pages of archived members, each with the hash of its row, to records. It needs protocol version 6.
+    AddPageRecords(Vec<(u64, Bytes)>),
 }
 
 /// Idempotency keys that one generation has saved before the upgrade.

@@ -47,6 +47,7 @@ impl Entry {
             Self::Restore(recipients) => Self::Restore(take_second_half(recipients)?),
             Self::ClearNotices(notices) => Self::ClearNotices(take_second_half(notices)?),
             Self::ForgetSessions(peers) => Self::ForgetSessions(take_second_half(peers)?),
+            Self::AddPageRecords(pages) => Self::AddPageRecords(take_second_half(pages)?),
             _ => return None,
         })
     }

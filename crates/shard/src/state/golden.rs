@@ -94,6 +94,7 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, rando
     let effect = match action % 64 {
         _ if index == UPGRADE_INDEX => return Entry::Upgrade,
         _ if index == VERSION_6_INDEX => return Entry::AdoptVersion6Rules,
+        _ if index == ENTRY_COUNT - 3 => return Entry::AddPageRecords(state.archive.new_pages.clone()),
         _ if index == ENTRY_COUNT - 2 => return Entry::ForgetSessions(peers),
         _ if index == ENTRY_COUNT - 1 => return Entry::DropGroup(group),
         0..=5 => return Entry::Tick { clock: 50 * index, retention_millis: 400 },

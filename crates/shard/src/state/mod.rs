@@ -23,6 +23,7 @@ mod legacy;
 pub(crate) mod member_page;
 mod namespace_sizes;
 pub(crate) mod notices;
+mod page_records;
 mod prefetch;
 mod records;
 pub(crate) mod replacements;
@@ -132,6 +133,8 @@ enum RecordKey {
     Part(GroupName, group::PartNumber),
     Caller(PeerId),
     Locators(Bucket),
+    /// Has the hash of the page's row.
+    Page(u64),
     Notice(NoticeKey),
     Segment(segments::SegmentKey),
     Device(devices::DeviceKey),

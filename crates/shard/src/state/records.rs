@@ -1,5 +1,6 @@
 //! The state as a header and records, from which the replicated log makes checkpoints and snapshots.
 
+use super::archive::Locator;
 use super::call_history::Caller;
 use super::entry::{Entry, MAX_COUNTER};
 use super::group::{Group, Sizes};
@@ -28,6 +29,9 @@ const PREFETCHED_ENTRY_COUNT: usize = 32;
 const FIRST_CALLER_CURSOR: u64 = END_PREFIX as u64;
 const FIRST_LOCATOR_CURSOR: u64 = 2 * FIRST_CALLER_CURSOR;
 const FIRST_NOTICE_CURSOR: u64 = FIRST_LOCATOR_CURSOR + 1;
+/// The cursor of a page is this plus its hash without the last `PAGE_CURSOR_SHIFT` bits, which are zero.
+const FIRST_PAGE_CURSOR: u64 = 1 << 47;
+const PAGE_CURSOR_SHIFT: u32 = 24;
 /// The records of devices come last.
 const FIRST_DEVICE_CURSOR: u64 = 1 << 48;
 
@@ -61,6 +65,7 @@ impl ShardState {
             RecordKey::Device((hash, device)) => rows::create_key(*hash, kind::DEVICE, &[&device.0]),
             RecordKey::Notice((peer, hash)) => rows::create_key(*hash, kind::NOTICE, &[&peer.0]),
             RecordKey::Segment((hash, index)) => rows::create_key(*hash, kind::SEGMENT, &[&index.to_be_bytes()]),
+            RecordKey::Page(hash) => rows::create_key(*hash, kind::MEMBER_PAGE, &[&[0]]),
             RecordKey::Locators(bucket) => {
                 rows::create_key(*self.shard.get_hash_range().start(), kind::LOCATORS, &[&bucket.to_be_bytes(), &[0]])
             }
@@ -82,6 +87,9 @@ impl ShardState {
             (hash, kind::NOTICE, peer) => Some(RecordKey::Notice((PeerId(peer.try_into().ok()?), hash))),
             (hash, kind::SEGMENT, index) => {
                 Some(RecordKey::Segment((hash, u64::from_be_bytes(index.try_into().ok()?))))
+            }
+            (hash, kind::MEMBER_PAGE, [0]) if Locator::for_page(hash).get_row_hash() == hash => {
+                Some(RecordKey::Page(hash))
             }
             (_, kind::LOCATORS, &[high, low, 0]) => Some(RecordKey::Locators(u16::from_be_bytes([high, low]))),
             _ => None,
@@ -198,6 +206,7 @@ impl StateMachine for ShardState {
             | RecordKey::Device(_)
             | RecordKey::Locators(_)
             | RecordKey::Notice(_)
+            | RecordKey::Page(_)
             | RecordKey::Part(..)
             | RecordKey::Segment(_) => false,
         });
@@ -249,13 +258,19 @@ impl StateMachine for ShardState {
         } else if let Some(cursor) = cursor.checked_sub(FIRST_DEVICE_CURSOR) {
             let (keys, next_cursor) = self.devices.list_keys(cursor);
             (keys.into_iter().map(RecordKey::Device).collect(), next_cursor.map(|next| FIRST_DEVICE_CURSOR + next))
+        } else if let Some(cursor) = cursor.checked_sub(FIRST_PAGE_CURSOR) {
+            let (hashes, next_hash) = self.archive.page_records.list_hashes(cursor << PAGE_CURSOR_SHIFT);
+            let next_cursor = next_hash.map(|hash| FIRST_PAGE_CURSOR + (hash >> PAGE_CURSOR_SHIFT));
+            (hashes.into_iter().map(RecordKey::Page).collect(), next_cursor)
         } else {
             let (keys, next_cursor) = self.notices.list_keys((cursor - FIRST_NOTICE_CURSOR) as u32);
             let next_cursor = next_cursor.map(|next| FIRST_NOTICE_CURSOR + u64::from(next));
             (keys.into_iter().map(RecordKey::Notice).collect(), next_cursor)
         };
+        let page_cursor =
+            (cursor < FIRST_PAGE_CURSOR && self.archive.page_records.len() > 0).then_some(FIRST_PAGE_CURSOR);
         let device_cursor = (cursor < FIRST_DEVICE_CURSOR && self.devices.len() > 0).then_some(FIRST_DEVICE_CURSOR);
-        (keys.iter().map(|key| self.encode_key(key)).collect(), next_cursor.or(device_cursor))
+        (keys.iter().map(|key| self.encode_key(key)).collect(), next_cursor.or(page_cursor).or(device_cursor))
     }
 
     fn encode_record(&self, key: &[u8]) -> Bytes {
@@ -266,6 +281,7 @@ impl StateMachine for ShardState {
                 self.history.callers.get(&peer).map(|stored| stored.load_caller().encode_record())
             }
             RecordKey::Locators(bucket) => self.archive.get_record(bucket).as_ref().map(encode),
+            RecordKey::Page(hash) => self.archive.page_records.encode_record(hash),
             RecordKey::Segment((_, index)) => self.segments.get_segment(index).map(encode_tagged),
             RecordKey::Device(key) => self.devices.get_record(key).map(encode_tagged),
             RecordKey::Notice(key) => self.notices.get_notice(key).map(encode_tagged),
@@ -295,6 +311,7 @@ impl StateMachine for ShardState {
                     decode_record(value, |value| listcast_wire::decode_tagged(value))?,
                 );
             }
+            RecordKey::Page(hash) => _ = self.archive.page_records.restore_record(hash, value),
             RecordKey::Device(key) => {
                 self.devices.restore_record(key, decode_record(value, |value| listcast_wire::decode_tagged(value))?);
             }
@@ -324,6 +341,7 @@ impl StateMachine for ShardState {
         self.dirty_keys.len()
             + self.parts.dirty_count
             + self.archive.dirty_buckets.len()
+            + self.archive.page_records.dirty_hashes.len()
             + self.notices.dirty_keys.len()
             + self.devices.dirty_keys.len()
             + self.segments.dirty_keys.len()
@@ -335,6 +353,7 @@ impl StateMachine for ShardState {
             .pop_front()
             .or_else(|| self.pop_dirty_part().map(|(name, number)| RecordKey::Part(name, number)))
             .or_else(|| self.archive.dirty_buckets.pop_first().map(RecordKey::Locators))
+            .or_else(|| self.archive.page_records.dirty_hashes.pop_first().map(RecordKey::Page))
             .or_else(|| self.segments.dirty_keys.pop_first().map(RecordKey::Segment))
             .or_else(|| self.devices.dirty_keys.pop_first().map(RecordKey::Device))
             .or_else(|| self.notices.dirty_keys.pop_first().map(RecordKey::Notice))?;
@@ -372,6 +391,7 @@ impl StateMachine for ShardState {
         self.dirty_keys.extend(groups.chain(callers));
         self.parts.mark_all_dirty();
         self.archive.mark_all_dirty();
+        self.archive.page_records.mark_all_dirty();
         self.notices.mark_all_dirty();
         self.devices.mark_all_dirty();
         self.segments.mark_all_dirty(self.shard);
@@ -390,7 +410,8 @@ impl StateMachine for ShardState {
             self.estimate_record_bytes()
                 + self.sizes.reserved_bytes
                 + self.segments.estimate_location_bytes()
-                + (ARCHIVED_BYTES - LOCATOR_BYTES) * self.archive.len() as u64
+                + ((ARCHIVED_BYTES - LOCATOR_BYTES) * self.archive.len() as u64)
+                    .saturating_sub(self.archive.page_records.estimate_stored_bytes())
                 + self.header.archived_name_length.estimate_total_bytes(self.archive.get_former_member_count())
                 + self.header.generations.get_name_bytes(),
         )
@@ -408,6 +429,7 @@ impl StateMachine for ShardState {
             + NOTICE_BYTES * self.notices.len() as u64
             + self.devices.estimate_stored_bytes()
             + LOCATOR_BYTES * self.archive.len() as u64
+            + self.archive.page_records.estimate_stored_bytes()
     }
 
     fn take_erased_keys(&mut self) -> Vec<Bytes> {

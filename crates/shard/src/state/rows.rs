@@ -32,7 +32,7 @@ pub(super) mod kind {
     pub const DEVICE: u8 = b'v';
     /// A row with an archived former member. The suffix is a hash of the peer.
     pub const FORMER_MEMBER: u8 = b'a';
-    /// A row with archived members. The suffix is a zero byte.
+    /// A row with archived members, or the record that replaces it. The suffix is a zero byte.
     pub const MEMBER_PAGE: u8 = b'p';
     /// A row. The suffix is the name's length, the name and the sequence.
     pub const MESSAGE: u8 = b'm';

@@ -25,9 +25,13 @@ pub(super) fn read_archived(
 ) -> Vec<(Locator, ArchivedRecipient)> {
     let read_row = |locator| {
         storage.start_read(Read::from_key(rows::get_archive_key(locator)), 1);
-        rows::decode_archive_row(locator, &storage.poll_read()?.1.rows.pop()?.value)
-            .into_iter()
-            .find(|next| next.0 == locator)
+        let row = storage.poll_read()?.1.rows.pop();
+        rows::decode_archive_row(
+            locator,
+            state.archive.find_page_record(locator).or(row.as_ref().map(|row| &*row.value))?,
+        )
+        .into_iter()
+        .find(|next| next.0 == locator)
     };
     state.archive.iter_peer_locators(peer).filter_map(read_row).collect()
 }
@@ -41,6 +45,7 @@ fn create_entry(state: &ShardState, storage: &mut dyn Storage, index: u64, (acti
         2 => return Entry::Expire { group, stalled_peers: peers.clone(), outdated_peers: peers },
         3 => return Entry::Archive { group, peers },
         4 => return Entry::ArchiveAbsent { group, peers: vec![(peer, 20 * index)] },
+        23 if number % 2 == 0 => return Entry::AddPageRecords(state.archive.new_pages.clone()),
         23 => return Entry::ClearNotices(vec![(peer, index / 2)]),
         5 => return Entry::Restore(read_archived(state, storage, peer)),
         6 => return Entry::RemovePeers { version: index, groups: vec![(group, peers)] },

@@ -2,7 +2,7 @@
 
 use crate::harness::{CALLER, DAY, Harness, OFFLINE_PEER, create_report, get_group};
 use crate::operations::{CALLER_ID, PERIOD, SECOND, create_absent_peer, create_ack};
-use listcast_directory::{Change, ShardReport};
+use listcast_directory::{Change, ClusterSettings, ProtocolVersion, ShardReport};
 use listcast_group::delivery::Report;
 use listcast_group::protocol::ToShard;
 use listcast_group::{GroupSettings, GroupUpdate, Operation, Position, Response};
@@ -192,13 +192,50 @@ pub fn rewrite_disk(harness: &mut Harness, change: impl FnOnce(&mut MemoryStorag
     harness.restart_host(storage.get_disk().capture_image(CrashOutcome::KEEP_ALL));
 }
 
-/// Returns a harness that has lost the row of the archived member `OFFLINE_PEER`.
-pub fn create_chat_without_rows() -> Harness {
-    let mut harness = create_chat(PERIOD, GroupSettings::default());
-    harness.advance_time(2 * PERIOD);
-    harness.restart_intact_host();
-    rewrite_disk(&mut harness, |storage, _| storage.discard_rows(KeyRange::all().into()));
+/// Returns a harness with the protocol `version` that has archived `OFFLINE_PEER` and `other_count` more members.
+fn create_archived_chat(version: ProtocolVersion, other_count: u64, quota_bytes: Option<u64>) -> Harness {
+    let mut harness =
+        Harness::with_version(ClusterSettings { retention: PERIOD, ..ClusterSettings::default() }, version);
+    let members = Vec::from_iter((0..other_count).map(create_absent_peer).chain([OFFLINE_PEER]));
+    harness.create_group("chat", &members, GroupSettings::default());
+    harness.send_text("chat", "x");
+    harness.disk.set_quota(quota_bytes);
+    harness.advance_time(4 * PERIOD);
+    assert_eq!(get_counts(&harness), [1, 0, other_count + 1]);
     harness
+}
+
+fn discard_all_rows(harness: &mut Harness) {
+    harness.restart_intact_host();
+    rewrite_disk(harness, |storage, _| storage.discard_rows(KeyRange::all().into()));
+}
+
+/// Returns a harness that has lost the row of the archived member `OFFLINE_PEER`, which has no record before version 6.
+pub fn create_chat_without_rows() -> Harness {
+    let mut harness = create_archived_chat(5, 0, None);
+    discard_all_rows(&mut harness);
+    harness
+}
+
+#[test]
+fn archived_members_outlast_the_loss_of_all_rows() {
+    for (version, quota_bytes) in [(6, None), (5, None), (6, Some(1))] {
+        let mut harness = create_archived_chat(version, 299, quota_bytes);
+        if version == 5 {
+            harness.announce_change(Change::ActivateVersion { version: 6 });
+        }
+        harness.disk.set_quota(None);
+        harness.advance_time(10 * SECOND);
+        // A full disk starts a checkpoint, so that no replay of the log puts the rows again.
+        harness.disk.set_quota(Some(1));
+        harness.advance_time(10 * SECOND);
+        discard_all_rows(&mut harness);
+        harness.disk.set_quota(None);
+        harness.announce_arrival(OFFLINE);
+        assert_eq!(harness.fetch_backlog(OFFLINE, "chat").0.expired_through, 1, "{version}, {quota_bytes:?}");
+        harness.call_group("chat", Operation::ListMembers { after: None, limit: 1000 }).unwrap();
+        assert_eq!(harness.describe_group("chat").member_count, 300, "{version}, {quota_bytes:?}");
+    }
 }
 
 #[test]
