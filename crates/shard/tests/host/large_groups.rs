@@ -3,7 +3,7 @@
 use crate::harness::{CALLER, DAY, Harness, LARGE_GROUP_PEERS, OFFLINE_PEER, create_send};
 use crate::operations::{CALLER_ID, SECOND, create_absent_peer, create_ack, create_text_send};
 use listcast_group::protocol::{ToMember, ToShard};
-use listcast_group::{CreateOptions, GroupSettings, GroupUpdate, Operation, SendOptions};
+use listcast_group::{CreateOptions, GroupSettings, GroupUpdate, MAX_DELETED_MESSAGES, Operation, SendOptions};
 use listcast_shard::ShardOutput;
 use listcast_wire::PeerId;
 use rustix::time::{ClockId, clock_gettime};
@@ -55,6 +55,46 @@ fn ack_visits_no_removal_that_an_offline_member_is_owed() {
         }
         measure_cpu_time(|| {
             (1..=SMALL_COUNT).for_each(|next| _ = harness.call_group("chat", create_ack(next)).unwrap())
+        })
+    });
+}
+
+#[test]
+fn send_visits_no_value_that_a_deleted_group_still_owes() {
+    assert_time_is_independent(100_000, |key_count| {
+        let mut harness = create_compact_group(vec![OFFLINE_PEER]);
+        let set_keys = |harness: &mut Harness, count| {
+            for options in (0..count).map(create_key_options) {
+                harness.call_group("chat", create_text_send("x", options)).unwrap();
+            }
+        };
+        set_keys(&mut harness, key_count);
+        harness.call_group("chat", Operation::Delete).unwrap();
+        let options = CreateOptions { is_compact: true, ..CreateOptions::default() }.into();
+        harness.call_group("chat", Operation::CreateWithOptions { members: Vec::new(), options }).unwrap();
+        set_keys(&mut harness, 1);
+        harness.advance_time(20 * SECOND);
+        measure_cpu_time(|| set_keys(&mut harness, SMALL_COUNT))
+    });
+}
+
+#[test]
+fn deletion_at_the_limit_visits_no_retained_tombstone() {
+    let max_count = MAX_DELETED_MESSAGES as u64;
+    assert_time_is_independent(max_count, |deleted_count| {
+        let mut harness = Harness::new(DAY);
+        harness.create_group("chat", &[OFFLINE_PEER], GroupSettings::default());
+        (0..deleted_count).for_each(|_| _ = harness.send_text("chat", "x"));
+        let delete_message = |harness: &mut Harness, sequence| {
+            harness.call_group("chat", Operation::DeleteMessage { sequence, requires_sender: false }).is_ok()
+        };
+        (1..=deleted_count).for_each(|sequence| assert!(delete_message(&mut harness, sequence)));
+        harness.advance_time(20 * SECOND);
+        let sequences = Vec::from_iter((0..SMALL_COUNT).map(|_| harness.send_text("chat", "x")));
+        measure_cpu_time(|| {
+            sequences
+                .into_iter()
+                .for_each(|next| assert_eq!(delete_message(&mut harness, next), deleted_count < max_count))
         })
     });
 }

@@ -45,6 +45,9 @@ pub(crate) struct Compaction {
     /// The total length of the keys in `latest` and `transient`.
     #[serde(skip)]
     key_bytes: usize,
+    /// The last argument and the present result of [`Self::count_bytes_through`].
+    #[serde(skip)]
+    counted_prefix: (Sequence, u64),
 }
 
 fn count_key_bytes(
@@ -68,6 +71,7 @@ impl From<StoredCompaction> for Compaction {
             latest_removals,
             replaced_sequences,
             key_bytes,
+            counted_prefix: (0, 0),
         }
     }
 }
@@ -137,6 +141,16 @@ impl Compaction {
     pub(super) fn insert_size(&mut self, sequence: Sequence, size: u32) {
         self.sizes.insert(sequence, size);
         self.byte_count = self.byte_count.saturating_add(size.into());
+        self.counted_prefix.1 += if (1..=self.counted_prefix.0).contains(&sequence) { size.into() } else { 0 };
+    }
+
+    /// Returns the size of the messages up to `last`. It visits them only if `last` differs from that of the previous call.
+    pub(super) fn count_bytes_through(&mut self, last: Sequence) -> u64 {
+        if self.counted_prefix.0 != last {
+            let sizes = self.sizes.range(1..).take_while(|(sequence, _)| **sequence <= last);
+            self.counted_prefix = (last, sizes.map(|(_, &size)| u64::from(size)).sum());
+        }
+        self.counted_prefix.1
     }
 
     /// Adds a key that has no latest message.
@@ -223,7 +237,9 @@ impl Compaction {
     }
 
     fn drop_message(&mut self, sequence: Sequence) {
-        self.byte_count = self.byte_count.saturating_sub(self.sizes.remove(&sequence).map_or(0, u64::from));
+        let size = self.sizes.remove(&sequence).map_or(0, u64::from);
+        self.byte_count = self.byte_count.saturating_sub(size);
+        self.counted_prefix.1 -= if (1..=self.counted_prefix.0).contains(&sequence) { size } else { 0 };
     }
 }
 

@@ -3,6 +3,7 @@
 //! because a member or an edge may have buffered it. See `journal/message-deletion.md`.
 
 use super::backlog::{SequenceRange, contains_sequence};
+use super::messages::iter_complement;
 use super::parted_map::PartedMap;
 use super::{Group, Recipient, StoredMessage};
 use crate::state::Header;
@@ -73,8 +74,11 @@ impl Group {
     /// is not.
     fn iter_evictable_tombstones(&self, header: &Header) -> impl Iterator<Item = Sequence> {
         let kept_count = if header.has_version_6_rules() { MAX_LISTED_COUNT.get() + 1 } else { 0 };
-        let count = self.get_tombstones().map_or(0, |next| next.messages.len()).saturating_sub(kept_count);
-        self.iter_deleted((0, Sequence::MAX)).take(count).filter(|&sequence| !self.is_retained(sequence))
+        let last = self.iter_deleted((0, Sequence::MAX)).nth_back(kept_count).unwrap_or(0);
+        // A span retains all of its messages, so their tombstones are not visited.
+        let unspanned = Vec::from_iter(iter_complement(&Vec::from_iter(self.iter_spanned(0, last))));
+        let deleted = unspanned.into_iter().flat_map(|range| self.iter_deleted(range));
+        deleted.take_while(move |&sequence| sequence <= last).filter(|&sequence| !self.is_retained(sequence))
     }
 
     fn is_tombstone_limit_reached(&self) -> bool {

@@ -82,9 +82,9 @@ impl Group {
         extras.predecessor.take_if(|predecessor| {
             let last = predecessor.last_sequence;
             let spans = self.backlog.get_spans_after(0).iter().take_while(|span| span.first <= last);
-            let keyed = extras.compaction.iter().flat_map(|compaction| compaction.sizes.range(..=last));
+            let keyed = extras.compaction.as_mut().map(|compaction| compaction.count_bytes_through(last));
             let sizes = spans.map(|span| span.intersect_range((1, last)).byte_count);
-            predecessor.retained_bytes = sizes.chain(keyed.map(|(_, &size)| size.into())).sum();
+            predecessor.retained_bytes = sizes.chain(keyed).sum();
             predecessor.retained_bytes == 0
         });
         extras.has_only_own_periods &= extras.predecessor.is_some();
