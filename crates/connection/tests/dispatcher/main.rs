@@ -6,5 +6,6 @@ mod limits;
 mod order;
 mod overload;
 mod prefixes;
+mod read_progress;
 mod sharing;
 mod sharing_properties;
