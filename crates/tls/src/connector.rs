@@ -1,8 +1,10 @@
 //! The client's handshake.
 
+use crate::ca_leaf::verify_ca_leaf;
 use crate::{create_file_error, read_certificates};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{WebPkiServerVerifier, verify_server_name};
+use rustls::crypto::WebPkiSupportedAlgorithms;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 use std::{io, path::Path, sync::Arc};
@@ -19,13 +21,14 @@ pub fn create_client_config(ca_file: Option<&Path>) -> io::Result<ClientConfig> 
     };
     let (mut roots, provider) = (RootCertStore::empty(), Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
     roots.add_parsable_certificates(trusted_certificates.iter().cloned());
-    let chain_verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).build();
+    let (roots, algorithms) = (Arc::new(roots), provider.signature_verification_algorithms);
+    let chain_verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build();
     let chain_verifier = chain_verifier.map_err(|error| match ca_file {
         Some(path) => create_file_error("CA", path, error),
         None => io::Error::other("the system has no trusted certificates; pass a CA file"),
     })?;
     let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-    let verifier = Arc::new(Verifier { chain_verifier, trusted_certificates });
+    let verifier = Arc::new(Verifier { chain_verifier, trusted_certificates, roots, algorithms });
     Ok(builder.map_err(io::Error::other)?.dangerous().with_custom_certificate_verifier(verifier).with_no_client_auth())
 }
 
@@ -43,11 +46,13 @@ pub fn is_certificate_error(error: &(dyn std::error::Error + 'static)) -> bool {
         || wrapped_error.or(error.source()).is_some_and(is_certificate_error)
 }
 
-/// Also accepts a trusted certificate itself if it is marked as a CA, as OpenSSL does. `openssl req -x509` marks it so.
+/// Also accepts a certificate that is marked as a CA, as OpenSSL does. `openssl req -x509` marks it so.
 #[derive(Debug)]
 struct Verifier {
     chain_verifier: Arc<WebPkiServerVerifier>,
     trusted_certificates: Vec<CertificateDer<'static>>,
+    roots: Arc<RootCertStore>,
+    algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl ServerCertVerifier for Verifier {
@@ -65,7 +70,7 @@ impl ServerCertVerifier for Verifier {
                 if matches!(cause.0.downcast_ref(), Some(webpki::Error::CaUsedAsEndEntity)) =>
             {
                 if !self.trusted_certificates.iter().any(|trusted| trusted == certificate) {
-                    return Err(CertificateError::UnknownIssuer.into());
+                    verify_ca_leaf(certificate, intermediates, &self.roots, self.algorithms.all, now)?;
                 }
                 verify_server_name(&certificate.try_into()?, name).map(|()| ServerCertVerified::assertion())
             }

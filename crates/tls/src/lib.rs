@@ -5,6 +5,7 @@
 //! - A certificate is replaced only by a complete one that matches its key.
 
 mod acceptor;
+mod ca_leaf;
 mod connector;
 mod session;
 
