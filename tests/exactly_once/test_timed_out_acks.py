@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import Driver, get_error, get_result, require
+from harness import TIMEOUT, Driver, get_error, get_result, poll_until, require
 from harness.driver import get_release_driver_command
 
 MESSAGE_COUNT = 3
@@ -25,3 +25,22 @@ def test_ack_outlasts_its_timeout_and_a_crash_of_the_node(start_cluster, languag
     node.start()
     driver.call("close")
     assert node.get_cursors("room")[node.peer_id] == MESSAGE_COUNT, "close has succeeded without the ack"
+
+
+@pytest.mark.parametrize("method", ["ack", "ack_durably"])
+@pytest.mark.parametrize("language", ["python", "typescript", "rust"])
+def test_valid_ack_is_saved_although_invalid_ones_have_waited_with_it(start_cluster, language, method):
+    """The client acknowledges unread messages while its node is down."""
+    cluster = start_cluster(1, 1, init_arguments=["--replicas=1", "--shards=1"])
+    (node,) = cluster.member_nodes
+    node.create_group("room", [node])
+    node.save_messages(["room"], MESSAGE_COUNT)
+    driver = Driver(get_release_driver_command(language), cluster.start_process)
+    get_result(driver.start_connect(data_directory=str(node.data_directory), timeout_ms=3000))
+    node.stop_process()
+    for call in [driver.start_call(method, group="room", sequence=sequence) for sequence in (1, 100, 2, 20)]:
+        answer = call.result(TIMEOUT)
+        require("result" in answer or answer["error"]["outcome"] == "unknown", f"the ack is refused: {answer}")
+    node.start()
+    assert poll_until(lambda: node.get_cursors("room")[node.peer_id] == 2, TIMEOUT), "the valid ack is lost"
+    assert get_error(driver.start_call("close")) == ("refused", "invalid_request")

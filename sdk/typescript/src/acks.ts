@@ -53,8 +53,9 @@ export class AckTable {
   #unsentReleases = new Set<string>();
   #unsentAbsenceAckCount = 0;
   /** The acks beyond what the client has read. They may be invalid, so they count only once they are answered. */
-  readonly #unsentRequests = new Map<string, number>();
-  readonly #requests = new Map<number, [string, number]>();
+  readonly #unsentRequests = new Map<string, Set<number>>();
+  /** The sequences ascend. A request carries the last, and the others follow if that one is refused. */
+  readonly #requests = new Map<number, [string, number[]]>();
   /** The number of times that an ack has risen, and that number at the start of the last successful flush. */
   #version = 0;
   #savedVersion = 0;
@@ -112,8 +113,10 @@ export class AckTable {
       this.#unsentGroups.add(group);
   }
 
-  requestAck(group: string, sequence: number): void {
-    this.#unsentRequests.set(group, Math.max(sequence, this.#unsentRequests.get(group) ?? 0));
+  requestAck(group: string, sequences: number[]): void {
+    const unsent = this.#unsentRequests.get(group) ?? new Set();
+    for (const sequence of sequences) unsent.add(sequence);
+    if (unsent.size) this.#unsentRequests.set(group, unsent);
   }
 
   /** Marks everything up to an ack that the shard has saved, including the events that are still unread. */
@@ -156,10 +159,11 @@ export class AckTable {
     }
     for (; this.#unsentAbsenceAckCount > 0; this.#unsentAbsenceAckCount--)
       writeCommand({ op: "ack", group: "long_absence", sequence: 0, event_id: 0 });
-    for (const [group, sequence] of this.#unsentRequests) {
+    for (const [group, unsent] of this.#unsentRequests) {
       const id = this.#allocateId();
-      this.#requests.set(id, [group, sequence]);
-      writeCommand({ op: "ack", id, group, sequence });
+      const sequences = [...unsent].sort((first, second) => first - second);
+      this.#requests.set(id, [group, sequences]);
+      writeCommand({ op: "ack", id, group, sequence: sequences.at(-1) });
     }
     for (const group of this.#unsentReleases) {
       const progress = this.groups.get(group);
@@ -193,13 +197,17 @@ export class AckTable {
     const request = this.#requests.get(frame.id);
     this.#requests.delete(frame.id);
     if (request === undefined) return this.#handleFlushAnswer(frame.type === "result");
-    if (frame.type === "result") this.confirmAck(...request);
+    const [group, sequences] = request;
+    if (frame.type === "result") this.confirmAck(group, sequences.at(-1) ?? 0);
     else if (frame.code === "unavailable" || frame.code === "overloaded") {
-      this.requestAck(...request);
+      this.requestAck(group, sequences);
       return false;
     }
     // After these two refusals, the peer has no membership and so nothing to acknowledge.
-    else if (frame.code !== "not_member" && frame.code !== "group_not_found") this.handleRefusal(frame);
+    else if (frame.code !== "not_member" && frame.code !== "group_not_found") {
+      this.handleRefusal(frame);
+      this.requestAck(group, sequences.slice(0, -1));
+    }
     return true;
   }
 

@@ -83,7 +83,7 @@ export class Driver {
     if (this.#finished.signal.aborted) throw this.#refusal;
     if (this.#acks.markProcessed(group, firstSequence, lastSequence)) this.#scheduleAck(group);
     else if (firstSequence === 0 && lastSequence > 0) {
-      this.#acks.requestAck(group, lastSequence);
+      this.#acks.requestAck(group, [lastSequence]);
       this.scheduleFlush();
     }
   }

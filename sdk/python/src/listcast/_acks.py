@@ -63,8 +63,9 @@ class AckTable:
         self._unsent_groups: set[str] = set()
         self._unsent_absence_ack_count = 0
         # The acks beyond what the client has read. They may be invalid, so they count only once they are answered.
-        self._unsent_requests: dict[str, int] = {}
-        self._requests: dict[int, tuple[str, int]] = {}
+        # A request carries the highest of its sequences. The others follow if that one is refused.
+        self._unsent_requests: dict[str, set[int]] = {}
+        self._requests: dict[int, tuple[str, set[int]]] = {}
         # The number of times that an ack has risen, and that number at the unanswered and at the last saved flush.
         self._version = self._flush_version = self._saved_version = 0
         self._flush_id: int | None = None
@@ -99,8 +100,9 @@ class AckTable:
         if progress.advance_ack(progress.last_sequence + 1) or event_id <= progress.acked_event_id:
             self._unsent_groups.add(group)
 
-    def request_ack(self, group: str, sequence: int) -> None:
-        self._unsent_requests[group] = max(sequence, self._unsent_requests.get(group, 0))
+    def request_ack(self, group: str, sequences: set[int]) -> None:
+        if sequences:
+            self._unsent_requests.setdefault(group, set()).update(sequences)
 
     def confirm_ack(self, group: str, sequence: int) -> None:
         """Marks everything up to an ack that the shard has saved, including the events that are still unread."""
@@ -143,9 +145,9 @@ class AckTable:
                 write_command("ack", group=group, sequence=progress.acked_sequence, event_id=progress.acked_event_id)
         for _ in range(self._unsent_absence_ack_count):
             write_command("ack", group="long_absence", sequence=0, event_id=0)
-        for group, sequence in self._unsent_requests.items():
-            self._requests[request_id := next(self._ids)] = group, sequence
-            write_command("ack", id=request_id, group=group, sequence=sequence)
+        for group, sequences in self._unsent_requests.items():
+            self._requests[request_id := next(self._ids)] = group, sequences
+            write_command("ack", id=request_id, group=group, sequence=max(sequences))
         self._unsent_absence_ack_count, self._unsent_requests = 0, {}
         while self.unsent_releases:
             progress = self.groups.get(group := self.unsent_releases.pop()) or GroupProgress()
@@ -172,15 +174,16 @@ class AckTable:
         if command_id == self._flush_id:
             self._handle_flush_answer(is_saved=error is None)
             return error is None
-        group, sequence = self._requests.pop(command_id)
+        group, sequences = self._requests.pop(command_id)
         if error is None:
-            self.confirm_ack(group, sequence)
+            self.confirm_ack(group, max(sequences))
         elif error.code in ("unavailable", "overloaded"):
-            self.request_ack(group, sequence)
+            self.request_ack(group, sequences)
             return False
         # After these two refusals, the peer has no membership and so nothing to acknowledge.
         elif error.code not in ("not_member", "group_not_found"):
             self.handle_refusal(error)
+            self.request_ack(group, sequences - {max(sequences)})
         return True
 
     def handle_refusal(self, error: ErrorFrame) -> None:

@@ -266,7 +266,7 @@ class Driver:
         elif self._acks.mark_processed(group, first_sequence, last_sequence):
             self._schedule_ack(group)
         elif first_sequence == 0 < last_sequence:
-            self._acks.request_ack(group, last_sequence)
+            self._acks.request_ack(group, {last_sequence})
             self.schedule_flush()
 
     def _apply_event_ack(self, group: str | None, event_id: int) -> None:
