@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from harness import Stream, generate_peer_id, get_messages, wait_until
+from harness import Stream, generate_peer_id, get_messages, heal_network, partition_nodes, wait_until
 
 
 def test_forced_recovery_of_shard_returns_no_removed_peer(start_cluster):
@@ -64,3 +64,24 @@ def test_join_that_directly_follows_a_decommission_is_kept(start_cluster):
         joins |= {(answer["id"], peer_id) for answer in answers if answer["type"] == "result"}
     time.sleep(2)
     assert joins and joins <= {(group, peer_id) for group in groups for peer_id in admin.get_cursors(group)}
+
+
+def test_decommission_does_not_succeed_while_a_primary_that_is_cut_off_could_undo_a_later_join(start_cluster):
+    cluster, peer_id = start_cluster(5, 1, init_arguments=["--replicas=2", "--shards=1"]), generate_peer_id()
+    wait_until(cluster.is_complete, "five controllers", 60)
+    (member,) = cluster.member_nodes
+    replicas = [node for node in cluster.storage_nodes if node.get_metric("shard_replicas") == 1]
+    admin, *other_nodes = [node for node in cluster.storage_nodes if node not in replicas]
+    member.create_group("room", [])
+    partition_nodes([*replicas, member], [admin, *other_nodes])
+    wait_until(lambda: admin.get_field("unavailable_shard_count", "/v1/cluster") == 1, "the missing primary", 60)
+    exit_code, output = admin.try_command("peer", "decommission", peer_id, "--timeout=30s")
+    with contextlib.closing(Stream(member, role="operator")) as stream:
+        stream.require_result("join", group="room", peer=peer_id)
+        assert exit_code == 4 and "the controllers have decommissioned" in output, output
+
+        heal_network()
+        wait_until(lambda: admin.try_command("peer", "decommission", peer_id)[0] == 0, "the decommission", 60)
+        stream.require_result("join", group="room", peer=peer_id)
+    time.sleep(2)
+    assert peer_id in admin.get_cursors("room")

@@ -317,6 +317,10 @@ pub struct Request {
     /// Whether the caller acts as an admin of any group. The node sets it from the client's token.
     #[serde(skip)]
     pub is_operator: bool,
+    /// Whether only a primary that knows of the same decommissions as this peer may answer. That always holds for an
+    /// operation that [may add a peer](Operation::may_add_peer).
+    #[serde(skip)]
+    pub awaits_removals: bool,
     /// The ID of the client's token, if that is a team's. The node sets it.
     #[serde(skip)]
     pub token_id: Option<std::num::NonZeroU64>,
@@ -328,8 +332,8 @@ pub struct Request {
 impl Request {
     /// Creates a request without a session and with [`DEFAULT_TIMEOUT`].
     pub fn new(group: GroupName, operation: Operation) -> Self {
-        let source = SubscriberId::default();
-        Self { group, operation, session: None, timeout: DEFAULT_TIMEOUT, is_operator: false, token_id: None, source }
+        let (session, is_operator, awaits_removals, token_id, source) = Default::default();
+        Self { group, operation, session, timeout: DEFAULT_TIMEOUT, is_operator, awaits_removals, token_id, source }
     }
 
     /// Creates a request for [`Operation::CountUnread`], which ignores [`Self::group`].

@@ -5,13 +5,15 @@ use crate::inbox::Command;
 use crate::tenancy::DIRECTORY_LAG_TIMEOUT;
 use listcast_directory::control::{AwaitedPeer, ClusterStatus, OperatorCommand, PeerContact, UnavailableShard};
 use listcast_directory::{AbsentPeerPage, Directory, Epoch, ProtocolVersion, ShardId};
-use listcast_group::{ErrorCode, OperationError};
+use listcast_group::{ErrorCode, GroupQuery, OperationError, Request};
 use listcast_peer::{ExportRequest, ExportResponse};
 use listcast_wire::PeerId;
 use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, sleep, timeout};
 
+/// It is below the command line's default timeout, so that the operator learns what has taken effect.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(8);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A recovery takes a step that may lose data, or ends, only after the status has not changed for this long. By then
 /// blocked shards have reported.
@@ -83,18 +85,38 @@ impl Node {
 
     /// Declares that `peer_id` is gone for good. It no longer counts toward the replica target, and the shards remove
     /// it from its groups, for which this waits up to 2 s. For a live peer, it is refused if that would lose a quorum.
+    /// The outcome is unknown if a shard does not answer, because that shard would still undo a later join of the peer.
     pub async fn decommission_peer(&self, peer_id: PeerId) -> Result<(), OperationError> {
         self.submit_command(OperatorCommand::Decommission { peer_id }).await?;
-        // The directory lists the peer until every shard has removed it. After that, no join through any node is undone.
-        let deadline = Instant::now() + DIRECTORY_LAG_TIMEOUT;
-        if let Ok(Ok(status)) = tokio::time::timeout(DIRECTORY_LAG_TIMEOUT, self.get_cluster_status()).await {
-            let is_removed = |directory: &Directory| {
-                directory.version() >= status.directory_version
-                    && directory.iter_decommissioned_after(0).all(|(_, listed_id)| listed_id != peer_id)
-            };
-            drop(self.wait_for_directory(deadline, is_removed).await);
+        let cause = match timeout(CONFIRMATION_TIMEOUT, self.confirm_decommission(peer_id)).await {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(error)) => error.message,
+            Err(_) => format!("no answer within {CONFIRMATION_TIMEOUT:?}"),
+        };
+        let message = format!(
+            "the controllers have decommissioned {peer_id}, but not every shard has confirmed that ({cause}); \
+             each removes the peer once it is available; repeat the command before you add the peer to a group again"
+        );
+        Err(OperationError::unknown(ErrorCode::Unavailable, message))
+    }
+
+    /// Returns once every primary knows of the committed decommission of `peer_id`, and so undoes no later join.
+    async fn confirm_decommission(&self, peer_id: PeerId) -> Result<(), OperationError> {
+        let (start_time, version) = (Instant::now(), self.get_cluster_status().await?.directory_version);
+        // The directory lists the peer until every shard has removed it.
+        let is_removed = |directory: &Directory| {
+            directory.version() >= version
+                && directory.iter_decommissioned_after(0).all(|(_, listed_id)| listed_id != peer_id)
+        };
+        if self.wait_for_directory(start_time + DIRECTORY_LAG_TIMEOUT, is_removed).await?.is_some() {
+            return Ok(());
         }
-        Ok(())
+        // A removal can take long in a large shard or on a full disk. A list asks every primary.
+        while self.get_directory().await?.version() < version {
+            sleep(POLL_INTERVAL).await;
+        }
+        let list = Request::list_groups(GroupQuery { limit: 1, ..GroupQuery::default() });
+        self.submit(Request { awaits_removals: true, ..list }).await.map(drop)
     }
 
     /// Asks the controllers for one page of the peers that are down or were removed, and are not decommissioned.

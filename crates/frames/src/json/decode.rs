@@ -232,6 +232,7 @@ impl Fields<'_> {
         };
         let request = Request {
             is_operator: false,
+            awaits_removals: false,
             token_id: None,
             source: Default::default(),
             group: take_field(&mut self.group, "group")?,

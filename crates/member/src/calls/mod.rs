@@ -623,9 +623,9 @@ fn send_call(
     let counter = call.counter.expect("a transmitted call has a counter");
     let previous = index.checked_sub(1).and_then(|index| pending[queue.ids[index]].counter);
     let floor = pending.get_lowest_counter().unwrap_or(counter);
-    let Request { mut group, operation, session, is_operator, token_id, .. } = call.request.clone();
+    let Request { mut group, operation, session, is_operator, awaits_removals, token_id, .. } = call.request.clone();
     let token_id = token_id.filter(|_| context.directory.is_version_6_active());
-    let has_removal_version = operation.may_add_peer() && context.directory.is_version_6_active();
+    let has_removal_version = (awaits_removals || operation.may_add_peer()) && context.directory.is_version_6_active();
     let removal_version = if has_removal_version { context.directory.get_last_removal_version() } else { 0 };
     group.set_home(call.first_home);
     let message = ToShard::Call(Call {
