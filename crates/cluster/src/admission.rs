@@ -1,11 +1,12 @@
 //! Entering the directory, and the ways in which a process loses its entry.
 
+use crate::admission_pacer::AdmissionPacer;
 use crate::leader::LeaderLocator;
+use crate::outbox::Outbox;
 use crate::retry::{FIRST_DELAY, MAX_DELAY, Retry};
 use listcast_directory::control::{AdmissionRequest, MAX_NAME_BYTES, Refusal, ToController};
 use listcast_directory::{Directory, InheritedDirectory, InheritedRemovals, PeerState, ProtocolVersion, Removal};
 use listcast_wire::{Backoff, DirectoryVersion, Endpoint, Incarnation, PeerId, Time};
-use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -71,6 +72,7 @@ enum Progress {
 pub(crate) struct Admission {
     request: AdmissionRequest,
     retry: Retry,
+    pub pacer: Option<AdmissionPacer>,
     progress: Progress,
     /// Whether the last informed redirect named a leader, or a leader has answered since.
     is_leader_known: bool,
@@ -101,6 +103,7 @@ impl Admission {
         Self {
             request,
             retry: Retry::new(now),
+            pacer: None,
             progress: Progress::NoAnswer,
             is_leader_known: false,
             reported_peer_count: None,
@@ -148,7 +151,7 @@ impl Admission {
         }
         tracing::info!(index = endpoint.index.0, incarnation = endpoint.incarnation, "admitted to the cluster");
         (self.endpoint, self.retry, self.inherited_removals) = (Some(endpoint), Retry::default(), BTreeSet::new());
-        self.inherited_directory = None;
+        (self.inherited_directory, self.pacer) = (None, None);
         true
     }
 
@@ -204,6 +207,9 @@ impl Admission {
     /// Records a redirect. `is_informed` is false if it only shows that the local controller is dormant.
     pub fn handle_redirect(&mut self, is_informed: bool, has_leader: bool, peer_count: Option<u32>) {
         self.reported_peer_count = self.reported_peer_count.max(peer_count);
+        if let Some(pacer) = self.pacer.as_mut().filter(|_| is_informed && has_leader) {
+            pacer.handle_redirect();
+        }
         if is_informed {
             self.is_leader_known = has_leader;
         }
@@ -278,8 +284,12 @@ impl Admission {
         &mut self,
         now: Time,
         (directory, local_id): (Option<&Directory>, PeerId),
-        random: &mut SmallRng,
+        outbox: &mut Outbox,
     ) -> Option<(u32, ToController)> {
+        self.retry.deadline().filter(|&deadline| deadline <= now)?;
+        if let Some((pacer, directory)) = self.pacer.as_mut().zip(directory) {
+            pacer.try_release_request(now, directory, outbox).then_some(())?;
+        }
         let peer_count = directory.map(Directory::index_limit).or(self.reported_peer_count);
         let may_be_overloaded = peer_count >= Some(MIN_OVERLOAD_PEER_COUNT);
         let stored_incarnation =
@@ -289,7 +299,7 @@ impl Admission {
             true => Backoff::compute_delay(FIRST_OVERLOAD_RETRY_DELAY, max_delay, attempt / 2),
             false => Backoff::compute_delay(FIRST_DELAY, max_delay, attempt),
         };
-        let attempt = self.retry.poll_attempt_with_delay(now, get_delay, random)?;
+        let attempt = self.retry.poll_attempt_with_delay(now, get_delay, &mut outbox.random)?;
         let position = self.lost_position.or(directory.and_then(Directory::get_position));
         let mut inherited_removals = InheritedRemovals::new(&self.inherited_removals);
         let is_requested = std::mem::take(&mut self.are_removals_requested);
@@ -308,7 +318,9 @@ impl Admission {
             replaced_incarnation,
             ..self.request.clone()
         };
-        Some((attempt, ToController::Admit(request)))
+        // The first attempt goes to the stored leader, which the other waiting peers would ask too.
+        let has_waiting_peers = self.pacer.as_ref().is_some_and(|pacer| pacer.has_waiting_peers);
+        Some((attempt.max(has_waiting_peers.into()), ToController::Admit(request)))
     }
 
     /// The number of waiting peers is unknown unless this one `is_listed` in its directory, as after a restart.
@@ -328,7 +340,11 @@ impl Admission {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.retry.deadline()
+        self.retry.deadline().map(|deadline| deadline.max(self.get_pacer_deadline().unwrap_or(deadline)))
+    }
+
+    fn get_pacer_deadline(&self) -> Option<Time> {
+        self.pacer.as_ref()?.poll_timeout()
     }
 
     /// Says why the process has not been admitted yet.
@@ -340,6 +356,9 @@ impl Admission {
             }
             Progress::Refused(refusal) => format!("admission was refused: {refusal}"),
             Progress::FetchingDirectory => "fetching the directory before admission".into(),
+            _ if self.get_pacer_deadline().is_some() => {
+                "waiting for admission: the restarted peers of a large cluster ask in turn".into()
+            }
             Progress::Redirected => "waiting for admission: the controllers have no reachable leader".into(),
             Progress::NoAnswer if seeds.is_empty() => "waiting for admission: no seed or other peer is known".into(),
             Progress::NoAnswer => format!(

@@ -9,6 +9,7 @@
 //! - A timeout that elapsed while this process was not running is no evidence against another peer.
 
 mod admission;
+mod admission_pacer;
 mod ancestors;
 mod catch_up;
 mod cluster;

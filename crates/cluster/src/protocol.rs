@@ -104,6 +104,16 @@ pub enum ClusterMessage {
         #[cbor(n(0), with = "as_positional")]
         sources: Vec<SocketAddr>,
     },
+    /// Asks for an `AdmissionStatus`. It needs protocol version 6.
+    #[n(7)]
+    QueryAdmission,
+    /// The answer to `QueryAdmission`.
+    #[n(8)]
+    AdmissionStatus {
+        /// Whether the controllers have admitted the sending process.
+        #[n(0)]
+        is_admitted: bool,
+    },
 }
 
 impl ClusterMessage {
@@ -111,7 +121,9 @@ impl ClusterMessage {
     pub fn get_lane(&self) -> Lane {
         match self {
             Self::Ping { is_reliable: true, .. } | Self::Pong { is_reliable: true, .. } => Lane::Control,
-            Self::Ping { .. } | Self::Pong { .. } => Lane::Unreliable,
+            Self::Ping { .. } | Self::Pong { .. } | Self::QueryAdmission | Self::AdmissionStatus { .. } => {
+                Lane::Unreliable
+            }
             Self::RequestDirectory { .. } | Self::RequestChunk { .. } | Self::Deltas { .. } | Self::Referral { .. } => {
                 Lane::Control
             }

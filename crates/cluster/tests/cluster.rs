@@ -659,3 +659,124 @@ fn peer_with_a_current_directory_follows_the_first_referral() {
     let outputs = take_outputs(&mut cluster, Time(0));
     assert!(matches!(&outputs[..], [ClusterOutput::ToPeer { to, .. }] if to.address == address), "{outputs:?}");
 }
+
+fn create_large_directory() -> Directory {
+    let mut directory = create_directory(15_000);
+    let changes = vec![
+        Change::ActivateVersion { version: 6 },
+        Change::SetControllers { controllers: (0..7).map(PeerIndex).collect() },
+    ];
+    directory.apply_changes(changes).unwrap();
+    directory
+}
+
+fn restart_member(index: u32, directory: &Directory) -> Cluster {
+    let mut cluster = restart_peer(index, directory);
+    cluster.pace_admission();
+    cluster
+}
+
+/// Runs `cluster` from `start_time` to `end_time` at its own deadlines. Each sampled peer answers with the next of `answers`, and
+/// the controllers are silent. Returns the times and the remote recipients of the requests for admission.
+fn run_admission(
+    cluster: &mut Cluster,
+    (start_time, end_time): (Time, Time),
+    mut answers: impl Iterator<Item = Option<bool>>,
+) -> Vec<(Time, SocketAddr)> {
+    let (mut now, mut requests) = (start_time, Vec::new());
+    while now <= end_time {
+        for output in take_outputs(cluster, now) {
+            match output {
+                ClusterOutput::ToPeer { message: ClusterMessage::QueryAdmission, .. } => {
+                    if let Some(is_admitted) = answers.next().unwrap() {
+                        let answer = ClusterMessage::AdmissionStatus { is_admitted };
+                        cluster.handle_peer_message(now, create_sender(7), answer);
+                    }
+                }
+                ClusterOutput::ToController { to, .. } if to.address != cluster.admission_request().address => {
+                    requests.push((now, to.address));
+                }
+                _ => {}
+            }
+        }
+        if !cluster.needs_flush(now) {
+            now = cluster.poll_timeout().unwrap();
+        }
+    }
+    requests
+}
+
+#[test]
+fn restarted_members_send_silent_controllers_a_constant_rate_of_requests() {
+    let directory = create_large_directory();
+    // The members are a tenth of the directory, so their share of 2,500 requests a second is 250.
+    for answer in [Some(false), None] {
+        let run_member = |index| {
+            run_admission(
+                &mut restart_member(index, &directory),
+                (Time(0), Time(11_999_999)),
+                std::iter::repeat(answer),
+            )
+        };
+        let mut counts = BTreeMap::<_, u32>::new();
+        let mut recipient_counts = BTreeMap::<_, u32>::new();
+        for (time, address) in (100..1600).flat_map(run_member) {
+            *counts.entry(time.0 / 1_000_000).or_default() += 1;
+            *recipient_counts.entry(address).or_default() += 1;
+        }
+        assert!(counts.values().all(|&count| count <= 320), "{counts:?}");
+        assert!(counts.range(..6).map(|(_, count)| count).sum::<u32>() >= 1500, "{counts:?}");
+        assert!(recipient_counts.values().all(|&count| count <= 600), "{recipient_counts:?}");
+    }
+}
+
+#[test]
+fn member_that_restarts_alone_asks_the_leader_after_one_round_trip() {
+    let (directory, answers) = (create_large_directory(), [Some(true), None, Some(true), Some(true)]);
+    let requests = run_admission(&mut restart_member(42, &directory), (Time(0), Time(0)), answers.into_iter());
+    assert_eq!(requests, [(Time(0), create_sender(0).address)]);
+}
+
+#[test]
+fn delay_of_a_restarted_member_follows_the_share_of_waiting_peers() {
+    let directory = create_large_directory();
+    let get_first_time = |index| {
+        let answers = [Some(false), Some(true), Some(true), Some(true)].into_iter().cycle();
+        run_admission(&mut restart_member(index, &directory), (Time(0), Time(6_000_000)), answers)[0].0
+    };
+    let last_time = (100..200).map(get_first_time).max().unwrap();
+    assert!((1_200_000..=1_500_000).contains(&last_time.0), "{last_time:?}");
+}
+
+#[test]
+fn paced_member_follows_one_redirect_and_answers_the_leader_at_once() {
+    let (directory, answers) = (create_large_directory(), std::iter::repeat(Some(false)));
+    let mut cluster = restart_member(42, &directory);
+    let steps = (0..=60).map(|step| Time(step * 100_000));
+    let mut times = steps.filter(|&now| !run_admission(&mut cluster, (now, now), answers.clone()).is_empty());
+    let mut now = times.next().unwrap();
+    let controllers = Vec::from_iter((0..7).map(|index| create_sender(index).address));
+    for (leader_index, expected_count) in [(3, 1), (4, 0)] {
+        let (leader, controllers) = (Some(controllers[leader_index]), controllers.clone());
+        let redirect = FromController::Redirect { leader, controllers, peer_count: Some(15_000) };
+        cluster.handle_controller_message(now, create_sender(1), redirect);
+        let period = (now, now + Duration::from_secs(1));
+        let requests = run_admission(&mut cluster, period, answers.clone());
+        assert_eq!(requests, vec![(now, leader.unwrap()); expected_count]);
+        now = period.1;
+    }
+    cluster.handle_controller_message(now, create_sender(4), FromController::Ping);
+    let requests = list_requests(take_outputs(&mut cluster, now));
+    assert!(requests.iter().any(|(_, request)| matches!(request, ToController::Admit(_))), "{requests:?}");
+}
+
+#[test]
+fn member_whose_address_has_changed_is_not_paced() {
+    let mut directory = create_large_directory();
+    let Sender { peer_id, exchange_key, .. } = create_sender(42);
+    let (index, address, host, site_name) = (PeerIndex(42), create_sender(20_000).address, HostId(4), "main".into());
+    let change = Change::Admit { index, peer_id, address, site_name, host, exchange_key, is_storage: true };
+    directory.apply_changes(vec![change]).unwrap();
+    let requests = run_admission(&mut restart_member(42, &directory), (Time(0), Time(0)), std::iter::empty());
+    assert_eq!(requests, [(Time(0), create_sender(0).address)]);
+}

@@ -483,6 +483,11 @@ impl ShardHost {
         self.replicas.get_evacuation_progress(context)
     }
 
+    /// See [`ReplicaHost::has_replicas`].
+    pub fn has_replicas(&self) -> bool {
+        self.replicas.has_replicas()
+    }
+
     /// Starts handing every primary role to another replica.
     pub fn begin_drain(&mut self) {
         self.replicas.begin_handover();

@@ -3,6 +3,7 @@
 use super::Cluster;
 use crate::ClusterMessage;
 use crate::admission::MIN_OVERLOAD_PEER_COUNT;
+use crate::admission_pacer::AdmissionPacer;
 use crate::ancestors::Ancestors;
 use crate::condition::Condition;
 use crate::outbox::{create_address_recipient, find_recipient};
@@ -80,6 +81,13 @@ impl Cluster {
                     self.start_asking_ancestors(now);
                 }
             }
+            ClusterMessage::QueryAdmission => {
+                let is_admitted = self.admission.endpoint().is_some();
+                self.outbox.send_to_peer(source, ClusterMessage::AdmissionStatus { is_admitted });
+            }
+            ClusterMessage::AdmissionStatus { is_admitted } => {
+                self.admission.pacer.iter_mut().for_each(|pacer| pacer.record_answer(is_admitted));
+            }
             ClusterMessage::Chunk { version, chunk_index, bytes } => {
                 let chunk = (version, chunk_index, &bytes[..]);
                 self.catch_up.handle_chunk(now, &mut self.follower, source, chunk, &mut self.outbox);
@@ -96,6 +104,7 @@ impl Cluster {
             FromController::Redirect { .. } | FromController::Refused(_, Refusal::WrongCluster | Refusal::Diverged)
         ) {
             self.leader.handle_answer(now, from, self.follower.directory());
+            self.admission.pacer.iter_mut().for_each(AdmissionPacer::handle_leader_message);
         }
         let source = Recipient::from(from);
         match message {
@@ -220,6 +229,12 @@ impl Cluster {
         self.offer_directory(now, directory, recent_deltas);
         self.is_directory_stale = self.follower.directory().is_some();
         self.follower.directory().into_iter().for_each(|directory| self.leader.handle_stored_directory(directory));
+    }
+
+    /// Lets the controllers and the replicas of a large stored directory be admitted first, and this process in its turn.
+    pub fn pace_admission(&mut self) {
+        let create_pacer = |directory| AdmissionPacer::new(directory, &self.peer_id, self.admission.request().address);
+        self.admission.pacer = self.follower.directory().and_then(create_pacer);
     }
 
     /// Records the `position` that an earlier run has reached, if the restored directory is absent or ends before it.

@@ -263,6 +263,9 @@ impl PeerCore {
             return false;
         }
         self.cluster.restore_directory(now, directory, recent_deltas);
+        if !self.controller.is_controller() && !self.shards.read_host(|host| host.has_replicas()) {
+            self.cluster.pace_admission();
+        }
         if let Some(directory) = self.cluster.get_latest_directory() {
             self.network.transport.set_cluster_ids(directory.cluster_id(), directory.get_handshake_id());
         }
