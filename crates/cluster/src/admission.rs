@@ -151,7 +151,7 @@ impl Admission {
         }
         tracing::info!(index = endpoint.index.0, incarnation = endpoint.incarnation, "admitted to the cluster");
         (self.endpoint, self.retry, self.inherited_removals) = (Some(endpoint), Retry::default(), BTreeSet::new());
-        (self.inherited_directory, self.pacer) = (None, None);
+        self.inherited_directory = None;
         true
     }
 
@@ -207,8 +207,8 @@ impl Admission {
     /// Records a redirect. `is_informed` is false if it only shows that the local controller is dormant.
     pub fn handle_redirect(&mut self, is_informed: bool, has_leader: bool, peer_count: Option<u32>) {
         self.reported_peer_count = self.reported_peer_count.max(peer_count);
-        if let Some(pacer) = self.pacer.as_mut().filter(|_| is_informed && has_leader) {
-            pacer.handle_redirect();
+        if let Some(pacer) = self.pacer.as_mut().filter(|_| is_informed) {
+            pacer.handle_redirect(has_leader);
         }
         if is_informed {
             self.is_leader_known = has_leader;
@@ -319,7 +319,7 @@ impl Admission {
             ..self.request.clone()
         };
         // The first attempt goes to the stored leader, which the other waiting peers would ask too.
-        let has_waiting_peers = self.pacer.as_ref().is_some_and(|pacer| pacer.has_waiting_peers);
+        let has_waiting_peers = !self.estimate_remaining_duration().is_zero();
         Some((attempt.max(has_waiting_peers.into()), ToController::Admit(request)))
     }
 
@@ -341,6 +341,11 @@ impl Admission {
 
     pub fn poll_timeout(&self) -> Option<Time> {
         self.retry.deadline().map(|deadline| deadline.max(self.get_pacer_deadline().unwrap_or(deadline)))
+    }
+
+    /// Returns for how long other restarted peers will still wait for their admission.
+    pub fn estimate_remaining_duration(&self) -> Duration {
+        self.pacer.as_ref().map_or(Duration::ZERO, AdmissionPacer::estimate_remaining_duration)
     }
 
     fn get_pacer_deadline(&self) -> Option<Time> {

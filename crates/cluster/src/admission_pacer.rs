@@ -19,8 +19,12 @@ const MIN_PACED_PEER_COUNT: usize = 4096;
 const QUERIES_PER_ROUND: u32 = 4;
 /// With fewer answers, all peers are assumed to wait.
 const MIN_ANSWER_COUNT: u32 = QUERIES_PER_ROUND - 1;
+/// The backoff of the rounds while there is no estimate.
 const FIRST_ROUND_DELAY: Duration = Duration::from_millis(500);
-const MAX_ROUND_DELAY: Duration = Duration::from_secs(16);
+/// At this frequency, the rounds that find no waiting peer by chance add at most a third to the rate of requests.
+const ROUNDS_PER_PERIOD: u32 = 4;
+/// Each silence halves the rate, because the leader may be slower than [`REQUEST_INTERVAL`] assumes.
+const MAX_SILENCE_COUNT: u32 = 4;
 
 /// A request that is due, and the answers that the sampled peers have given since then.
 struct DelayedRequest {
@@ -30,13 +34,31 @@ struct DelayedRequest {
     rounds: Retry,
     answer_count: u32,
     waiting_count: u32,
+    /// The admitted peers of the latest round, if the round began with an estimate.
+    round_admitted_count: Option<u32>,
 }
 
 impl DelayedRequest {
+    fn get_waiting_share(&self) -> Option<f64> {
+        match self.round_admitted_count {
+            Some(QUERIES_PER_ROUND..) => Some(0.0),
+            _ if self.answer_count < MIN_ANSWER_COUNT => None,
+            _ => Some(f64::from(self.waiting_count) / f64::from(self.answer_count)),
+        }
+    }
+
     fn get_send_time(&self) -> Time {
-        let has_estimate = self.answer_count >= MIN_ANSWER_COUNT;
-        let share = if has_estimate { f64::from(self.waiting_count) / f64::from(self.answer_count) } else { 1.0 };
-        self.due_time + self.max_delay.mul_f64(share)
+        self.due_time + self.max_delay.mul_f64(self.get_waiting_share().unwrap_or(1.0))
+    }
+
+    fn send_due_queries(&mut self, now: Time, period: Duration, directory: &Directory, outbox: &mut Outbox) {
+        let (has_estimate, max_delay) = (self.get_waiting_share().is_some(), period / ROUNDS_PER_PERIOD);
+        let get_delay =
+            |round| if has_estimate { max_delay } else { Backoff::compute_delay(FIRST_ROUND_DELAY, max_delay, round) };
+        if let Some(round) = self.rounds.poll_attempt_with_delay(now, get_delay, &mut outbox.random) {
+            self.round_admitted_count = (has_estimate && round > 1).then_some(0);
+            (0..QUERIES_PER_ROUND).for_each(|_| query_random_peer(directory, outbox));
+        }
     }
 }
 
@@ -45,13 +67,14 @@ pub(crate) struct AdmissionPacer {
     /// The time in which the leader admits all peers.
     period: Duration,
     delayed_request: Option<DelayedRequest>,
-    has_sent_request: bool,
+    /// The delayed requests that were sent since a controller last reported that there is no leader. `None` before the first.
+    silence_count: Option<u32>,
     /// Whether the next request continues an exchange with the controllers.
     is_invited: bool,
     /// A request is followed through one redirect. More would repeat it for as long as any controller answers.
     can_follow_redirect: bool,
-    /// Whether the estimate for the last released request was above zero.
-    pub has_waiting_peers: bool,
+    /// The estimate when the last delayed request was sent.
+    waiting_share: f64,
 }
 
 impl AdmissionPacer {
@@ -63,10 +86,10 @@ impl AdmissionPacer {
             || Self {
                 period: REQUEST_INTERVAL * peer_count as u32,
                 delayed_request: None,
-                has_sent_request: false,
+                silence_count: None,
                 is_invited: false,
                 can_follow_redirect: false,
-                has_waiting_peers: false,
+                waiting_share: 0.0,
             },
         )
     }
@@ -77,38 +100,47 @@ impl AdmissionPacer {
             // The first delay is random. The later ones keep that order, and so the rate.
             let request = self.delayed_request.get_or_insert_with(|| DelayedRequest {
                 due_time: now,
-                max_delay: if self.has_sent_request {
-                    self.period
-                } else {
-                    self.period.mul_f64(outbox.random.random())
+                max_delay: match self.silence_count {
+                    None => self.period.mul_f64(outbox.random.random()),
+                    Some(count) => self.period * (1 << count),
                 },
                 rounds: Retry::new(now),
                 answer_count: 0,
                 waiting_count: 0,
+                round_admitted_count: None,
             });
             if now < request.get_send_time() {
-                let get_delay = |round| Backoff::compute_delay(FIRST_ROUND_DELAY, MAX_ROUND_DELAY, round);
-                if request.rounds.poll_attempt_with_delay(now, get_delay, &mut outbox.random).is_some() {
-                    (0..QUERIES_PER_ROUND).for_each(|_| query_random_peer(directory, outbox));
-                }
+                request.send_due_queries(now, self.period, directory, outbox);
                 return false;
             }
-            (self.can_follow_redirect, self.has_waiting_peers) = (true, request.get_send_time() > request.due_time);
+            (self.can_follow_redirect, self.waiting_share) = (true, request.get_waiting_share().unwrap_or(1.0));
+            self.silence_count = Some(MAX_SILENCE_COUNT.min(self.silence_count.unwrap_or(0) + 1));
         }
-        (self.delayed_request, self.has_sent_request) = (None, true);
+        self.delayed_request = None;
         true
+    }
+
+    /// Returns how long the admission of the other waiting peers takes, as of the last delayed request.
+    pub fn estimate_remaining_duration(&self) -> Duration {
+        self.period.mul_f64(self.waiting_share)
     }
 
     pub fn record_answer(&mut self, is_admitted: bool) {
         if let Some(request) = &mut self.delayed_request {
             request.answer_count = request.answer_count.saturating_add(1);
             request.waiting_count = request.waiting_count.saturating_add(u32::from(!is_admitted));
+            request.round_admitted_count =
+                request.round_admitted_count.map(|count| count.saturating_add(u32::from(is_admitted)));
         }
     }
 
-    /// Records a redirect that names a leader.
-    pub fn handle_redirect(&mut self) {
-        self.is_invited |= std::mem::take(&mut self.can_follow_redirect);
+    /// Records a redirect from another peer.
+    pub fn handle_redirect(&mut self, has_leader: bool) {
+        if has_leader {
+            self.is_invited |= std::mem::take(&mut self.can_follow_redirect);
+        } else {
+            self.silence_count = self.silence_count.and(Some(0));
+        }
     }
 
     /// Records any message from the leader.

@@ -59,11 +59,11 @@ impl Suspicions {
         }
     }
 
-    /// Leaves a new process no burst, and its first report after a random `share` of the interval. All peers may have
-    /// restarted, and would each report the predecessors of the others.
-    pub fn exhaust_budget(&mut self, now: Time, directory: &Directory, share: f32) {
+    /// Leaves a new process no burst, and its first report a random `share` of the interval after `start_time`. All peers
+    /// may have restarted, and would each report the predecessors of the others.
+    pub fn exhaust_budget(&mut self, start_time: Time, directory: &Directory, share: f32) {
         let interval = get_report_interval(directory);
-        self.report_budget.charge_cost(now, interval * REPORT_BURST_COUNT + interval.mul_f32(share));
+        self.report_budget.charge_cost(start_time, interval * REPORT_BURST_COUNT + interval.mul_f32(share));
     }
 
     pub fn clear_suspicion(&mut self, endpoint: Endpoint) {

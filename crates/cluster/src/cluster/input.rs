@@ -413,7 +413,8 @@ impl Cluster {
             self.reachability.handle_new_version(now, directory);
         }
         if self.local.is_none() {
-            self.suspicions.exhaust_budget(now, directory, self.outbox.random.random());
+            let start_time = now + self.admission.estimate_remaining_duration();
+            self.suspicions.exhaust_budget(start_time, directory, self.outbox.random.random());
         }
         // An update that was not taken is merged with this one into a reset.
         let is_reset = self.local.replace(local).is_none() || self.update.is_some();
