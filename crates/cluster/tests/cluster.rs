@@ -780,3 +780,31 @@ fn member_whose_address_has_changed_is_not_paced() {
     let requests = run_admission(&mut restart_member(42, &directory), (Time(0), Time(0)), std::iter::empty());
     assert_eq!(requests, [(Time(0), create_sender(0).address)]);
 }
+
+#[test]
+fn silence_doubles_the_delay_of_a_paced_member_until_a_sample_has_no_waiting_peer() {
+    let mut cluster = restart_member(42, &create_large_directory());
+    let requests = run_admission(&mut cluster, (Time(0), Time(50_000_000)), std::iter::repeat(Some(false)));
+    let mut times = Vec::from_iter(requests.iter().map(|&(time, _)| time));
+    times.dedup();
+    assert_eq!(Vec::from_iter(times.windows(2).map(|pair| (pair[1] - pair[0]).as_secs())), [12, 24]);
+    let requests = run_admission(&mut cluster, (Time(50_000_000), Time(52_000_000)), std::iter::repeat(Some(true)));
+    assert!(!requests.is_empty());
+}
+
+#[test]
+fn paced_member_reports_no_silent_neighbor_while_the_others_wait() {
+    // The interval of the reports is 20 s, and the other peers need 6 s.
+    let get_first_report_time = |index| {
+        let mut cluster = restart_member(index, &create_large_directory());
+        run_admission(&mut cluster, (Time(0), Time(6_000_000)), std::iter::repeat(Some(false)));
+        cluster.handle_controller_message(Time(6_000_000), create_sender(0), create_admission(index));
+        let is_suspicion = |(_, request): &(_, ToController)| matches!(request, ToController::Suspect { .. });
+        (60..400).map(|step| Time(step * 100_000)).find(|&now| {
+            cluster.suspect_peer(now, create_sender(50).endpoint.unwrap(), Duration::ZERO);
+            list_requests(take_outputs(&mut cluster, now)).iter().any(is_suspicion)
+        })
+    };
+    let first_time = (100..120).map(get_first_report_time).min().unwrap();
+    assert!(first_time >= Some(Time(12_000_000)), "{first_time:?}");
+}
