@@ -12,4 +12,4 @@
 
 **Cost.** A command that starts before the controllers have noticed a failure waits for that peer, and must be repeated.
 
-**Limit.** If the command also recovers the controllers, a peer that stops before that directory counts as absent from the start.
+**Limit.** If the command also recovers the controllers, a peer that stops before that directory counts as absent from the start, unless the command has [seen it become live](bug-1449-controller-restart-hides-running-peers.md).

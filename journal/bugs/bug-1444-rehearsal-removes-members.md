@@ -1,4 +1,4 @@
-# 1444: A rehearsal's removals were repeated in the real restore
+# 1444, 1448: A rehearsal's removals were repeated in the real restore
 
 **Found by** a tester, a model, on real nodes.
 

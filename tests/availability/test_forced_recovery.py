@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import drop_packets, get_messages, heal_network, partition_nodes, require, wait_until
+from harness import drop_packets, get_messages, heal_network, partition_nodes, poll_until, require, wait_until
 
 GROUPS = [f"room-{index}" for index in range(40)]
 
@@ -153,6 +153,28 @@ def test_forced_recovery_waits_for_awaited_replica_that_starts_and_is_cut_off_me
     assert get_messages(member.receive_through(saved, 15)) == saved
 
 
+def test_forced_recovery_waits_for_awaited_replica_that_reconnects_and_is_cut_off_again(start_cluster):
+    """Unlike a restarted replica, it keeps its incarnation."""
+    cluster = start_cluster(9, 1, init_arguments=["--shards=1", "--replicas=2", "--write-quorum=2"])
+    (member,), (saved, newer_node) = cluster.member_nodes, lose_current_replicas(cluster)
+    newer_node.start()
+    time.sleep(2)
+    drop_packets(f"meta l4proto udp ip saddr {newer_node.ip}")
+    wait_until(lambda: newer_node.peer_id in str(member.get_field("unavailable_shards", "/v1/cluster")), "the outage")
+    wait_until_recoverable(cluster)
+    live_count = member.get_field("live_peer_count")
+    command = cluster.start_process(member.build_command("cluster", "recover", "--accept-data-loss"))
+    time.sleep(1)
+    heal_network()
+    wait_until(lambda: member.get_field("live_peer_count") > live_count, "the return of the replica")
+    time.sleep(2)
+    drop_packets(f"meta l4proto udp ip saddr {newer_node.ip}")
+    time.sleep(14)
+    heal_network()
+    assert command.wait(90) == 0
+    assert get_messages(member.receive_through(saved, 15)) == saved
+
+
 def create_located_group(cluster, group):
     """Creates `group`, and returns its primary and its two backups."""
     metrics = {node: node.get_metrics() for node in cluster.nodes}
@@ -209,6 +231,51 @@ def test_forced_recovery_forces_no_shard_that_served_at_its_start(start_cluster)
     payloads = list(node.read_retained_messages([group]).values())
     assert status != 200 or b"cut off" in payloads, f"{answer} is lost, and the command exited with {exit_code}"
     assert node.save_message(group) <= first_sequence + 2, f"{group} was forced, with the exit code {exit_code}"
+
+
+def choose_disjoint_replicas(cluster):
+    """Returns two replicas of one group, and another group with three other replicas. Each list starts with a primary."""
+    replicas = {}
+    for index in range(40):
+        primary, backups = create_located_group(cluster, f"room-{index}")
+        replicas[f"room-{index}"] = [primary, *backups]
+        for (_, first), (group, second) in itertools.permutations(replicas.items(), 2):
+            if not set(first[:2]) & set(second):
+                return first[:2], group, second
+    return require(False, "no two groups have suitable replicas")
+
+
+def wait_for_blocked_shard_and_voters(cluster, voter_count):
+    def is_expected_status():
+        status = cluster.get_status()
+        is_blocked = any(outage.get("recoverable_epoch") for outage in status.get("unavailable_shards", []))
+        return is_blocked and sum(item["is_voter"] for item in status.get("controllers", [])) == voter_count
+
+    wait_until(is_expected_status, f"a blocked shard and {voter_count} voters")
+
+
+def test_forced_recovery_forces_no_shard_that_served_before_a_restart_of_the_controllers(start_cluster):
+    """Two hosts are lost. All others crash during the command, and two replicas of a healthy shard return after 25 s."""
+    cluster = start_cluster(9, init_arguments=["--replicas=3", "--write-quorum=2", "--shards=12"])
+    lost_nodes, group, (*late_nodes, third_node) = choose_disjoint_replicas(cluster)
+    member = cluster.add_member()
+    cluster.kill_nodes(lost_nodes)
+    wait_for_blocked_shard_and_voters(cluster, 7)
+    time.sleep(3)
+    command = cluster.start_process(member.build_command("cluster", "recover", "--accept-data-loss"))
+    time.sleep(2)
+    third_node.kill_process()
+    late_nodes[0].save_message(group, "saved during the command")
+    other_nodes = [node for node in cluster.storage_nodes if node.is_running() and node not in late_nodes]
+    cluster.kill_nodes([*late_nodes, *other_nodes])
+    for node in (third_node, *other_nodes):
+        node.start_process()
+    poll_until(lambda: command.poll() is not None, 25)
+    cluster.start_nodes(late_nodes)
+    exit_code = command.wait(90)
+    wait_until(lambda: member.send_http("GET", f"/v1/groups/{group}")[0] == 200, "the group's shard")
+    payloads = list(member.read_retained_messages([group]).values())
+    assert b"saved during the command" in payloads, f"the command exited with {exit_code}"
 
 
 def test_forced_recovery_asks_a_running_replica_that_reaches_no_controller(start_cluster):

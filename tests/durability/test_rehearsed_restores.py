@@ -349,6 +349,22 @@ def test_rotation_by_restarts_needs_the_prefix_of_the_successor(start_cluster):
         node.stop_process()
 
 
+def test_original_cluster_refuses_a_rotation_to_the_secret_of_a_successor(start_cluster):
+    """A restart in step 1 must not skip the check."""
+    cluster = start_cluster(1, init_arguments=["--replicas=1"])
+    (node,), accepted_file = cluster.nodes, cluster.secret_file.with_name(cluster.secret_file.name + ".accepted")
+    old_secret, new_secret = node.secret_file.read_text(), "listcast-rotated-ac3f71c1bc1c6ca4-" + secrets.token_hex(32)
+    accepted_file.touch(0o600)
+    accepted_file.write_text(new_secret)
+    results = [node.try_command("secret", "reload")]
+    cluster.restart_nodes([node])
+    node.secret_file.write_text(new_secret)
+    accepted_file.write_text(old_secret)
+    results.append(node.try_command("secret", "reload"))
+    assert all(exit_code == 3 and "names another successor" in output for exit_code, output in results), results
+    node.create_group("room", [node])
+
+
 def test_successor_finishes_a_rotation_of_the_previous_release_without_the_prefix(start_cluster, find_release):
     cluster = start_cluster(1, executable=find_release("0.5.0"), init_arguments=["--replicas=1"])
     (node,), accepted_file = cluster.nodes, cluster.secret_file.with_name(cluster.secret_file.name + ".accepted")

@@ -61,6 +61,7 @@ mod port_check;
 mod receive_batch;
 mod restore;
 mod rotation;
+mod running_peers;
 mod scheduler_statistics;
 mod secret;
 mod seed_check;

@@ -2,6 +2,7 @@
 
 use crate::Node;
 use crate::inbox::Command;
+use crate::running_peers::RunningPeers;
 use crate::tenancy::DIRECTORY_LAG_TIMEOUT;
 use listcast_directory::control::{AwaitedPeer, ClusterStatus, OperatorCommand, PeerContact, UnavailableShard};
 use listcast_directory::{AbsentPeerPage, Directory, Epoch, ProtocolVersion, ShardId};
@@ -9,6 +10,7 @@ use listcast_group::{ErrorCode, GroupQuery, OperationError, Request};
 use listcast_peer::{ExportRequest, ExportResponse};
 use listcast_wire::PeerId;
 use std::collections::BTreeMap;
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -55,12 +57,17 @@ impl FirstOutage {
         status: &ClusterStatus,
         outage: &UnavailableShard,
         directory: &Directory,
+        running_peers: &RunningPeers,
     ) -> Option<PeerId> {
         let was_running = |peer_id: &PeerId| {
-            let is_silent = status
-                .awaited_peers
-                .iter()
-                .any(|peer| peer.peer_id == *peer_id && peer.contact == Some(PeerContact::Silent));
+            if running_peers.contains_peer(peer_id) {
+                return true;
+            }
+            let is_silent = running_peers.has_observed_status(status)
+                && status
+                    .awaited_peers
+                    .iter()
+                    .any(|peer| peer.peer_id == *peer_id && peer.contact == Some(PeerContact::Silent));
             let record =
                 directory.find_index(peer_id).filter(|_| !is_silent).and_then(|index| directory.get_peer(index));
             // A successor lists the processes of its predecessor as live until it has probed them.
@@ -146,14 +153,23 @@ impl Node {
     /// 12 s for the reports of nodes that have just started.
     pub async fn force_recovery(&self, shard: ShardId) -> Result<(), OperationError> {
         let first_directory = self.get_directory().await?;
-        let (first_outage, status) = wait_for_replaced_replicas(shard, || self.get_cluster_status()).await?;
+        let running_peers = Mutex::new(RunningPeers::default());
+        let get_status = || async {
+            let (status, directory) = (self.get_cluster_status().await?, self.get_directory().await?);
+            running_peers.lock().unwrap_or_else(PoisonError::into_inner).observe_directory(&status, &directory);
+            Ok(status)
+        };
+        let (first_outage, status) = wait_for_replaced_replicas(shard, get_status).await?;
+        let running_peers = running_peers.into_inner().unwrap_or_else(PoisonError::into_inner);
         let (outage, epoch) = find_recoverable_epoch(&status, shard)?;
         let is_starting = |peer: &&AwaitedPeer| peer.is_starting() && outage.awaited_peers.contains(&peer.peer_id);
         if let Some(peer) = status.awaited_peers.iter().find(is_starting) {
             return Err(refuse_invalid(format!("shard {shard} waits for {peer}; stop that node to give it up")));
         }
         let mut first_outage = FirstOutage::new(&first_outage, &first_directory);
-        if let Some(peer_id) = first_outage.find_interrupted_peer(&status, &outage, &self.get_directory().await?) {
+        if let Some(peer_id) =
+            first_outage.find_interrupted_peer(&status, &outage, &self.get_directory().await?, &running_peers)
+        {
             return Err(refuse_invalid(format!(
                 "shard {shard} now also waits for {peer_id}, which was running; repeat the command to give it up"
             )));
@@ -171,6 +187,7 @@ impl Node {
         let (mut max_host_count, mut progress_timeout) = (0, PROGRESS_TIMEOUT);
         let (mut first_outages, mut start_directory, mut has_seen_outage) = (BTreeMap::new(), None, false);
         let (mut discovery_deadline, mut initial_outage_size) = (Instant::now() + REPLICA_DISCOVERY_TIME, (false, 0));
+        let mut running_peers = RunningPeers::default();
         loop {
             let status = self.get_cluster_status().await;
             let summary = status.as_ref().ok().map(|status| summarize_status(status, &mut max_host_count));
@@ -191,6 +208,9 @@ impl Node {
                 ));
             }
             if let Ok(status) = status {
+                if let Ok(directory) = self.get_directory().await {
+                    running_peers.observe_directory(&status, &directory);
+                }
                 let is_stable = change_time.elapsed() >= get_stable_time(&status);
                 if is_stable && status.describe_recovery_waits().is_empty() {
                     if accepts_data_loss && !has_sent_command && !self.is_successor_new().await {
@@ -202,7 +222,7 @@ impl Node {
                     }
                     return Ok(status);
                 }
-                let outage_size = (status.outage.is_some(), status.unavailable_shards.len());
+                let outage_size = get_outage_size(&status);
                 if !has_sent_command {
                     initial_outage_size = outage_size;
                 }
@@ -247,8 +267,9 @@ impl Node {
                     let first = first_outages
                         .entry(outage.shard)
                         .or_insert_with(|| FirstOutage::new(outage, start_directory.as_ref().unwrap_or(&directory)));
-                    interrupted_shards
-                        .extend(first.find_interrupted_peer(&status, outage, &directory).map(|_| outage.shard));
+                    interrupted_shards.extend(
+                        first.find_interrupted_peer(&status, outage, &directory, &running_peers).map(|_| outage.shard),
+                    );
                 }
                 for command in status.plan_recovery(accepts_data_loss, is_stable, read_wall_time()) {
                     if let OperatorCommand::RecoverShard { shard, .. } = command {
@@ -314,6 +335,11 @@ async fn wait_for_replaced_replicas<F: Future<Output = Result<ClusterStatus, Ope
     }
 }
 
+/// Returns a value that each step of a recovery lowers.
+fn get_outage_size(status: &ClusterStatus) -> (bool, usize) {
+    (status.outage.is_some(), status.unavailable_shard_count)
+}
+
 /// A lower replica target may leave the summary as it was, so it and the recovery of the shards each wait without progress.
 fn get_progress_timeout(status: &ClusterStatus) -> Duration {
     PROGRESS_TIMEOUT + 2 * (get_stable_time(status) - STABLE_TIME)
@@ -345,6 +371,17 @@ fn summarize_status(status: &ClusterStatus, max_host_count: &mut usize) -> [usiz
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn outage_size_counts_the_shards_that_the_status_does_not_list() {
+        let (shard, awaited_peers, reason) = (ShardId::ROOT, Vec::new(), String::new());
+        let outage = UnavailableShard { shard, awaited_peers, reason, recoverable_epoch: None, may_lose_data: true };
+        let get_size = |unavailable_shard_count| {
+            let unavailable_shards = vec![outage.clone(); ClusterStatus::MAX_LISTED_SHARDS];
+            get_outage_size(&ClusterStatus { unavailable_shard_count, unavailable_shards, ..ClusterStatus::default() })
+        };
+        assert!(get_size(270) < get_size(666));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn shard_is_forced_in_the_epoch_that_follows_the_second_inquiry_of_a_started_node() {

@@ -73,6 +73,16 @@ impl Secrets {
             let error = NodeError::MissingSecretPrefix(prefix);
             return Err(OperationError::refused(ErrorCode::InvalidRequest, error.to_string()));
         }
+        if is_rotation_step
+            && let Some(directory) = peer.get_directory()
+            && [Some(&next.current), next.accepted.as_ref()].into_iter().flatten().any(|secret| {
+                get_successor_id(secret).is_some_and(|successor_id| directory.final_id() != Some(successor_id))
+            })
+        {
+            let message = "the prefix of the new secret names another successor cluster, so step 2 of the rotation would \
+                take this node out of its own; generate a secret without that prefix";
+            return Err(OperationError::refused(ErrorCode::InvalidRequest, message));
+        }
         *self = next;
         self.apply_to_peer(peer);
         let (current, accepted) = (format_fingerprint(&self.current), self.accepted.as_deref().map(format_fingerprint));
