@@ -234,7 +234,7 @@ def test_forced_recovery_forces_no_shard_that_served_at_its_start(start_cluster)
 
 
 def choose_disjoint_replicas(cluster):
-    """Returns two replicas of one group, and another group with three other replicas. Each list starts with a primary."""
+    """Returns two replicas of one group, and another group with three other replicas, primaries first."""
     replicas = {}
     for index in range(40):
         primary, backups = create_located_group(cluster, f"room-{index}")
@@ -255,7 +255,7 @@ def wait_for_blocked_shard_and_voters(cluster, voter_count):
 
 
 def test_forced_recovery_forces_no_shard_that_served_before_a_restart_of_the_controllers(start_cluster):
-    """Two hosts are lost. All others crash during the command, and two replicas of a healthy shard return after 25 s."""
+    """Two hosts are lost. All others crash during the command, and two replicas of one shard return after 25 s."""
     cluster = start_cluster(9, init_arguments=["--replicas=3", "--write-quorum=2", "--shards=12"])
     lost_nodes, group, (*late_nodes, third_node) = choose_disjoint_replicas(cluster)
     member = cluster.add_member()
