@@ -384,10 +384,10 @@ impl Connection {
                 self.fail(context, shared, OperationError::refused(ErrorCode::InvalidRequest, message));
             }
             DeviceCommand::Publish(token, publication) => {
-                let (target, is_refusal_fatal) =
-                    ((publication.group.clone(), publication.topic_origin), publication.is_refusal_fatal);
+                let target = (publication.group.clone(), publication.topic_origin);
+                let terms = (publication.is_refusal_fatal, publication.repeat_terms);
                 let send = self.identity.check_group(&target.0).and(publication.encode(&self.identity.session, false));
-                self.publications.push_send(Some(token), target, send.map(|(_, send)| send), is_refusal_fatal);
+                self.publications.push_send(Some(token), target, send.map(|(_, send)| send), terms);
             }
             _ if self.phase != Phase::Established => self.deferred_commands.push(command),
             DeviceCommand::DiscardWill => self.needs_will_discard = context.directory.is_version_6_active(),
@@ -631,7 +631,7 @@ impl Connection {
                 .map(|next| move_send(context.directory.tenancy(), (&mut group, &mut send), next))
                 .transpose();
             let send = origin.clone().map(|_| DeviceSend { idempotency_key: Some(format!("$will/{epoch}")), ..send });
-            self.publications.push_send(None, (group, origin.unwrap_or_default()), send, false);
+            self.publications.push_send(None, (group, origin.unwrap_or_default()), send, (false, None));
         }
         self.phase = Phase::SendingWill;
     }

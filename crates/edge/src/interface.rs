@@ -4,7 +4,7 @@ use crate::TopicOrigin;
 use crate::subject::{check_subject, get_value_key};
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
-use listcast_group::device::{DeviceSend, Filter, SessionScope, UserToken};
+use listcast_group::device::{DeviceSend, Filter, RepeatTerms, SessionScope, UserToken};
 use listcast_group::headers::{Headers, strip_headers};
 use listcast_group::protocol::Message;
 use listcast_group::{GapReason, GroupName, OperationError, Sequence};
@@ -138,6 +138,8 @@ pub struct Publication {
     pub is_retained: bool,
     /// Within the retention period, the session's publications to one group with the same key take effect once.
     pub idempotency_key: Option<String>,
+    /// With these and a key, a publication that has found no group is not saved at its repetition either.
+    pub repeat_terms: Option<RepeatTerms>,
     /// Whether a retained value creates its group, if that is absent.
     pub creates_group: bool,
     /// Whether a refusal other than `group_not_found` cancels the connection's later publications, because the device
@@ -158,6 +160,7 @@ impl Publication {
             topic_origin: None,
             is_retained: false,
             idempotency_key: None,
+            repeat_terms: None,
             creates_group: false,
             is_refusal_fatal: false,
         }

@@ -31,8 +31,8 @@ pub use interface::{
     MAX_PENDING_COMMANDS, MAX_WINDOW, OpenGroup, Publication, Subscribe, Will, get_device_id,
 };
 pub use listcast_group::device::{
-    Filter, FilterEnd, MAX_STATE_BYTES, MAX_STORED_FILTER_COUNT, MAX_SUBJECT_BYTES, MAX_SUBSCRIPTION_COUNT, UserToken,
-    is_transient,
+    Filter, FilterEnd, MAX_STATE_BYTES, MAX_STORED_FILTER_COUNT, MAX_SUBJECT_BYTES, MAX_SUBSCRIPTION_COUNT,
+    RepeatTerms, UserToken, is_transient,
 };
 pub use listcast_group::headers::Headers;
 pub use outbox::EdgeOutput;

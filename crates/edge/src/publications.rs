@@ -8,7 +8,7 @@ use crate::outbox::{Caller, Outbox};
 use crate::topic::move_send;
 use crate::{ConnectionId, TopicOrigin};
 use listcast_directory::{Context, Tenancy};
-use listcast_group::device::{ChainLink, DeviceAction, DeviceSend, is_transient};
+use listcast_group::device::{ChainLink, DeviceAction, DeviceSend, RepeatTerms, is_transient};
 use listcast_group::{ErrorCode, GroupName, OperationError, Sequence};
 use listcast_wire::Time;
 use std::collections::VecDeque;
@@ -32,6 +32,7 @@ struct QueuedSend {
     origin: Option<TopicOrigin>,
     progress: Progress,
     is_refusal_fatal: bool,
+    repeat_terms: Option<RepeatTerms>,
 }
 
 impl QueuedSend {
@@ -75,10 +76,10 @@ impl Publications {
         token: Option<u64>,
         (group, origin): (GroupName, Option<TopicOrigin>),
         send: Result<DeviceSend, OperationError>,
-        is_refusal_fatal: bool,
+        (is_refusal_fatal, repeat_terms): (bool, Option<RepeatTerms>),
     ) {
         let progress = send.map_or_else(|error| Progress::Decided(Err(error)), Progress::Sending);
-        self.sends.push_back(QueuedSend { token, group, origin, progress, is_refusal_fatal });
+        self.sends.push_back(QueuedSend { token, group, origin, progress, is_refusal_fatal, repeat_terms });
     }
 
     /// Ensures that no further call starts.
@@ -117,7 +118,7 @@ impl Publications {
         (self.round_count, self.round_time) = (self.round_count + 1, context.now);
         let get_link_id = |index: usize| self.round_count * MAX_ROUND_LENGTH as u64 + index as u64;
         let mut absent_groups = Vec::new();
-        for (position, &(index, QueuedSend { token, group, origin, progress, is_refusal_fatal })) in
+        for (position, &(index, QueuedSend { token, group, origin, progress, is_refusal_fatal, repeat_terms })) in
             round.iter().enumerate()
         {
             let is_in_group = |(_, other): &&(usize, &QueuedSend)| other.group == *group;
@@ -129,7 +130,9 @@ impl Publications {
                     let ends_at_refusal = *is_refusal_fatal && id.is_some() && context.directory.is_version_6_active();
                     let topic_version =
                         origin.map(|origin| origin.topic_version).filter(|_| context.directory.is_version_6_active());
-                    DeviceAction::Send(send.clone(), ChainLink { previous, id, ends_at_refusal, topic_version })
+                    let repeat_terms = repeat_terms.filter(|_| context.directory.is_version_6_active());
+                    let link = ChainLink { previous, id, ends_at_refusal, topic_version, repeat_terms };
+                    DeviceAction::Send(send.clone(), link)
                 }
                 _ => {
                     absent_groups.push(group);

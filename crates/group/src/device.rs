@@ -82,9 +82,21 @@ pub struct ChainLink {
     /// Present if the group comes from a topic. The send is refused as a sequence conflict if a later change of the
     /// namespaces concerns that group. Needs protocol version 6.
     pub topic_version: Option<u32>,
+    /// Present if the device repeats the send, with its idempotency key, until it has an answer. Needs protocol version 6.
+    pub repeat_terms: Option<RepeatTerms>,
 }
 
-implement_extended_serde!(ChainLink { previous, [id + ends_at_refusal, topic_version] });
+implement_extended_serde!(ChainLink { previous, [id + ends_at_refusal, topic_version, repeat_terms] });
+
+/// Lets a shard drop the repetition of a send that has found no group. That would otherwise be saved after the later
+/// sends, whose repetitions have no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepeatTerms {
+    /// Whether an earlier attempt may have been decided.
+    pub is_repetition: bool,
+    /// The device may lack the answers of at most this many of its last sends, which include this one.
+    pub max_unanswered_count: u16,
+}
 
 /// Returns whether a repetition of the call may have another result.
 pub fn is_transient(error: &OperationError) -> bool {

@@ -5,7 +5,7 @@ use crate::exchanges::MAX_PUBLICATION_COUNT;
 use crate::message::create_publication;
 use crate::refusal::{Reason, Refusal};
 use crate::topic::check_topic;
-use listcast_edge::{DeviceCommand, Publication, Subscribe, is_transient};
+use listcast_edge::{DeviceCommand, Publication, RepeatTerms, Subscribe, is_transient};
 use listcast_group::{ErrorCode, GroupName, OperationError, Sequence};
 use rmqtt_codec::types::Publish;
 use rmqtt_codec::v5::{
@@ -273,6 +273,14 @@ impl Connection {
         }
         let has_expiry = publish.properties.as_ref().is_some_and(|next| next.message_expiry_interval.is_some());
         let may_differ = is_repeated && publish.dup && has_expiry;
+        let repeat_terms = RepeatTerms {
+            is_repetition: is_repeated || (qos == QoS::AtLeastOnce && publish.dup),
+            // MQTT 3.1.1 has no Receive Maximum, and keys only at QoS 2.
+            max_unanswered_count: match self.codec.is_version_5() {
+                true => RECEIVE_MAXIMUM.get(),
+                false => self.exchanges.count_publications().min(MAX_PUBLICATION_COUNT) as u16,
+            },
+        };
         let request = Request::Publish { packet_id, qos, payload_bytes: publish.payload.len(), version, may_differ };
         let publication = check_topic(&publish.topic)
             .and_then(|()| self.grant.check_publish(&publish.topic))
@@ -284,10 +292,9 @@ impl Connection {
             Ok(_) if is_repeated && exchange_key.is_none() => self.requests.push_answered(request, true),
             Ok(publication) => {
                 let idempotency_key = publication.idempotency_key.or(exchange_key);
-                self.requests.push_request(
-                    request,
-                    Ok(Command::Publish(Publication { idempotency_key, is_refusal_fatal, ..publication })),
-                );
+                let repeat_terms = (idempotency_key.is_some() && packet_id.is_some()).then_some(repeat_terms);
+                let publication = Publication { idempotency_key, repeat_terms, is_refusal_fatal, ..publication };
+                self.requests.push_request(request, Ok(Command::Publish(publication)));
             }
             Err(refusal) => self.requests.push_request(request, Err(refusal)),
         }

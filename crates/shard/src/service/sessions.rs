@@ -2,7 +2,7 @@
 //! forgets what is over. The schedule is soft state, which a scan rebuilds.
 
 use super::Server;
-use crate::state::devices::{DeviceEntry, DeviceKey, Session};
+use crate::state::devices::{DeviceEntry, DeviceKey, DeviceRecord, Session};
 use crate::state::group::get_tick_millis;
 use crate::state::hash_ordered_map::get_hash_prefix;
 use listcast_directory::Tenancy;
@@ -134,6 +134,7 @@ impl Server<'_> {
                 self.review_membership(key, Membership { group, device: key.1, epoch: record.epoch, session_hash });
             }
             None if self.get_age_millis(record.clock) < FENCE_LIFETIME_MILLIS => {}
+            None if self.needs_dropped_sends(key, record) => {}
             None => self.append_device_entry(DeviceEntry::Forget(key)),
             Some(session) if self.is_revived(&session.name, Sequence::MAX) => {
                 self.append_device_entry(DeviceEntry::Forget(key))
@@ -141,6 +142,14 @@ impl Server<'_> {
             Some(&Session { owner: Some(owner), .. }) => self.review_owner(key, owner.edge),
             Some(_) => self.review_unowned_session(key),
         }
+    }
+
+    /// Returns whether the repetition of a dropped send could follow a later send whose idempotency key still counts. A
+    /// name stays in memory while it has such keys.
+    fn needs_dropped_sends(&self, (hash, _): DeviceKey, record: &DeviceRecord) -> bool {
+        record.dropped_sends.is_some()
+            && self.get_age_millis(record.clock) < self.get_cluster_retention_millis()
+            && self.state.groups.iter_prefix(get_hash_prefix(hash)).any(|(name, _)| name.get_hash() == hash)
     }
 
     /// Returns whether a connection at another edge than `edge` has claimed the session within the last `age_millis`. One

@@ -69,6 +69,12 @@ pub(crate) enum DeviceEntry {
     MarkPossiblyRestored(DeviceKey),
     /// Sets [`DeviceRecord::session_hash`]. Needs protocol version 6.
     SetSessionHash(DeviceKey, u64),
+    /// Adds to [`DeviceRecord::dropped_sends`], and keeps the last `max_count` of those. Needs protocol version 6.
+    RecordDroppedSend {
+        key: DeviceKey,
+        digest: u64,
+        max_count: u16,
+    },
 }
 
 /// What the end of a session's last connection has made due.
@@ -124,7 +130,7 @@ pub(crate) struct DeviceRecord {
     /// The fence.
     #[n(0)]
     pub epoch: Epoch,
-    /// When the fence was raised.
+    /// When the fence was raised, or a send was last dropped.
     #[n(1)]
     pub clock: ClockMillis,
     #[n(2)]
@@ -132,6 +138,9 @@ pub(crate) struct DeviceRecord {
     /// Locates the session of a group's member. The fence then lasts as long as the membership. Needs protocol version 6.
     #[n(3)]
     pub session_hash: Option<u64>,
+    /// The digests of the last sends that have found no group, and that the device may repeat. Needs protocol version 6.
+    #[n(4)]
+    pub dropped_sends: Option<Vec<u64>>,
 }
 
 impl Session {
@@ -277,6 +286,22 @@ impl DeviceTable {
     pub(super) fn set_session_hash(&mut self, key: DeviceKey, hash: u64) {
         if let Some(record) = self.records.get_mut(&key) {
             record.session_hash = Some(hash);
+            self.dirty_keys.insert(key);
+        }
+    }
+
+    pub fn has_dropped_send(&self, key: DeviceKey, compute_digest: impl FnOnce() -> u64) -> bool {
+        let digests = self.records.get(&key).and_then(|record| record.dropped_sends.as_ref());
+        digests.is_some_and(|digests| digests.contains(&compute_digest()))
+    }
+
+    pub(super) fn record_dropped_send(&mut self, key: DeviceKey, digest: u64, max_count: u16, clock: ClockMillis) {
+        if let Some(record) = self.records.get_mut(&key) {
+            let digests = record.dropped_sends.get_or_insert_default();
+            digests.retain(|&other| other != digest);
+            digests.drain(..(digests.len() + 1).saturating_sub(max_count.max(1).into()));
+            digests.push(digest);
+            record.clock = clock;
             self.dirty_keys.insert(key);
         }
     }

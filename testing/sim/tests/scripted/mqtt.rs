@@ -145,6 +145,38 @@ fn repetition_with_a_lower_expiry_is_not_saved_in_a_later_group() -> TestResult 
 }
 
 #[test]
+fn repetition_of_a_dropped_publication_follows_no_later_one() -> TestResult {
+    let with_key = |publish| {
+        let user_properties = vec![("idempotency-key".into(), "first".into())];
+        Publish { properties: Some(PublishProperties { user_properties, ..<_>::default() }), ..publish }
+    };
+    // MQTT 3.1.1 has no limit for the unanswered publications.
+    for (is_version_3, qos, count) in
+        [(false, QoS::ExactlyOnce, 100), (true, QoS::ExactlyOnce, 200), (false, QoS::AtLeastOnce, 1)]
+    {
+        let (mut simulation, options) = (start_with_clients(|_| {})?, MqttOptions { is_version_3, ..create_options() });
+        call_group(&mut simulation, GROUPS[3], Operation::Delete)?;
+        connect(&mut simulation, CLIENT, EDGES[0], options.clone())?;
+        subscribe(&mut simulation, CLIENT, &[GAP_TOPIC], QoS::AtLeastOnce)?;
+        simulation.block_mqtt_output(CLIENT);
+        for _ in 0..count {
+            let publish = create_publish(GROUPS[3], qos, create_number(&simulation) + 1, 0);
+            let publish = if qos == QoS::AtLeastOnce { with_key(publish) } else { publish };
+            simulation.send_mqtt_packet(CLIENT, Packet::Publish(publish.into()));
+        }
+        simulation.advance_time(SECOND)?;
+        let subscriber = connect(&mut simulation, PUBLISHER, SENDER, create_options())?;
+        subscribe(&mut simulation, PUBLISHER, &[GROUPS[3]], QoS::ExactlyOnce)?;
+        send_publications(&mut simulation, CLIENT, GROUPS[3], QoS::ExactlyOnce, (1, 0));
+        simulation.advance_time(SECOND)?;
+        connect(&mut simulation, CLIENT, EDGES[1], options)?;
+        check_promises(&mut simulation)?;
+        assert_eq!(list_topics(&simulation, subscriber), [GROUPS[3]]);
+    }
+    Ok(())
+}
+
+#[test]
 fn slow_reader_with_a_large_window_keeps_its_connection() -> TestResult {
     let (mut simulation, mut options) = (start_with_clients(|_| {})?, create_options());
     (options.connect.keep_alive, options.connect.receive_max) = (1, NonZeroU16::new(1024));

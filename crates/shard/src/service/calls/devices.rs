@@ -14,13 +14,16 @@ use listcast_group::RefusalReason::{
     TooManyMembers, TooManySessions,
 };
 use listcast_group::device::{
-    DeliveredMessage, DeviceAck, DeviceAction, DeviceCall, MAX_ACCOUNT_SESSION_COUNT, MAX_STORED_FILTER_COUNT,
-    OTHER_DEVICE, Owner, SessionScope, SessionTerms, YIELD_PERIOD, YieldTerms, is_transient,
+    DeliveredMessage, DeviceAck, DeviceAction, DeviceCall, DeviceSend, MAX_ACCOUNT_SESSION_COUNT,
+    MAX_STORED_FILTER_COUNT, OTHER_DEVICE, Owner, RepeatTerms, SessionScope, SessionTerms, YIELD_PERIOD, YieldTerms,
+    is_transient,
 };
 use listcast_group::edge::ToEdge;
+use listcast_group::headers::{Headers, strip_headers};
 use listcast_group::protocol::Call;
 use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Refusal};
 use listcast_wire::PeerId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The most chains of sends that a primary follows. The rest of a forgotten one is refused, and its edge repeats that.
 const MAX_LINK_COUNT: usize = 1 << 16;
@@ -47,6 +50,14 @@ pub(super) fn may_start_group(operation: &Operation) -> bool {
             | DeviceAction::Join { creates_group: true }
             | DeviceAction::JoinForSession { creates_group: true, .. }
     )
+}
+
+/// Covers the idempotency key, the subject and the application's bytes. A repetition may have a lower expiry among its
+/// properties.
+fn compute_send_digest(device: PeerId, send: &DeviceSend) -> u64 {
+    let subject = Headers::decode_prefix(device, &send.payload).unwrap_or_default().subject;
+    let seed = rows::hash_message(send.idempotency_key.as_deref(), subject.as_bytes(), false);
+    xxh3_64_with_seed(strip_headers(device, &send.payload), seed)
 }
 
 /// Returns the archived recipients that the devices' `operation` on `name` concerns.
@@ -215,17 +226,37 @@ impl Server<'_> {
                 let tenancy = self.context.directory.tenancy();
                 let mut changes = tenancy.iter_topic_changes(link.topic_version.unwrap_or(u32::MAX));
                 require(!changes.any(|change| change.overlaps(name.as_str())), SequenceConflict)?;
-                // The send would delete a group that has just been created for its first value.
-                let is_unused = self.state.find_live_group(name).is_some_and(|group| group.is_unused());
-                require(send.key.is_some() || !is_unused, GroupNotFound)?;
-                return match self.decide_send(device, call, send.as_send(), row) {
-                    // A device's group comes and goes with its members, so its deletion says nothing about the key.
-                    Err(Refusal { reason: PredecessorKey, value }) => Ok((value, None)),
-                    decision => decision,
-                };
+                return self.decide_device_send((call, key), (send, link.repeat_terms), row);
             }
         };
         Ok((number, None))
+    }
+
+    fn decide_device_send(
+        &mut self,
+        (call, key): (&Call, DeviceKey),
+        (send, terms): (&DeviceSend, Option<RepeatTerms>),
+        row: StoredRow,
+    ) -> Decision {
+        let (device, terms) = (key.1, terms.filter(|_| !send.creates_group));
+        let is_dropped = terms.is_some_and(|terms| terms.is_repetition)
+            && self.state.devices.has_dropped_send(key, || compute_send_digest(device, send));
+        // A new attempt with the same key may have been saved since.
+        require(!is_dropped || self.find_key_verdict(device, call, &row).is_some(), GroupNotFound)?;
+        // The send would delete a group that has just been created for its first value.
+        let is_unused = self.state.find_live_group(&call.group).is_some_and(|group| group.is_unused());
+        let decision = require(send.key.is_some() || !is_unused, GroupNotFound)
+            .and_then(|()| self.decide_send(device, call, send.as_send(), row));
+        match (decision, terms) {
+            // A device's group comes and goes with its members, so its deletion says nothing about the key.
+            (Err(Refusal { reason: PredecessorKey, value }), _) => Ok((value, None)),
+            (Err(refusal @ Refusal { reason: GroupNotFound, .. }), Some(terms)) => {
+                let (digest, max_count) = (compute_send_digest(device, send), terms.max_unanswered_count);
+                self.append_device_entry(DeviceEntry::RecordDroppedSend { key, digest, max_count });
+                Err(refusal)
+            }
+            (decision, _) => decision,
+        }
     }
 
     /// Lets the next send of the chain pass, unless the edge or the device will repeat `call`.

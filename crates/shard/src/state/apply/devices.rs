@@ -36,6 +36,9 @@ impl ShardState {
             }
             DeviceEntry::ClearDueWill(key) => devices.update_session(key, Session::clear_earlier_wills),
             DeviceEntry::SetSessionHash(key, hash) => devices.set_session_hash(key, hash),
+            DeviceEntry::RecordDroppedSend { key, digest, max_count } => {
+                devices.record_dropped_send(key, digest, max_count, clock)
+            }
             DeviceEntry::SetAccount(key, account) => devices.set_account(key, account),
             DeviceEntry::SetState(key, state) => {
                 devices.update_session(key, |session| session.state.set_front_end_state(state))

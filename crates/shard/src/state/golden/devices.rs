@@ -90,6 +90,9 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
         28 => DeviceEntry::SetAccount(key, variety.into()),
         29 => DeviceEntry::MarkPossiblyRestored(key),
         30 => DeviceEntry::SetSessionHash((group.get_hash(), device), name.get_hash()),
+        31 if variety % 2 == 0 => {
+            DeviceEntry::RecordDroppedSend { key: (group.get_hash(), device), digest: random, max_count: 2 }
+        }
         _ => return None,
     })))
 }
