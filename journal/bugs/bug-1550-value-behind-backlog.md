@@ -9,3 +9,4 @@
 ## Later
 
 A commit now clears the position, so the values are also repeated without a backlog. See [retained values](../owed-values.md). Version 5 has no field for that position, and a node must be able to go back to 0.5.0, so the bug remains until the activation.
+tests/upgrades/test_retained_values.py shows that, as an expected failure.
