@@ -4,6 +4,7 @@ import time
 
 from harness import wait_until
 from harness.mqtt import MqttClient, add_edge
+from harness.raw_mqtt import PacketType, RawClient, encode_ack
 
 RETENTION_S = 4
 
@@ -41,3 +42,22 @@ def test_client_that_waits_for_holders_gets_no_gap(start_cluster):
     cluster.start_nodes(holders)
     for _ in saved:
         assert client.receive_message().topic == "room"
+
+
+def test_steady_device_gets_no_gap_after_a_short_outage(start_cluster):
+    """A message waits behind the device's work for over a period. The outage takes a third of one."""
+    retention_s = 9
+    edge = add_edge(start_cluster(init_arguments=["--replicas=1"]), "--mqtt-anonymous")
+    edge.create_group("bulk", [])
+    edge.create_group("orders", [], retention_ms=retention_s * 1000)
+    client = RawClient(edge, "device")
+    client.subscribe_filters("bulk", "orders", "$listcast/gap")
+    edge.save_messages(["bulk"], 50)
+    packets = client.receive_through(PacketType.PUBLISH, 50, sends_acks=False)
+    edge.save_message("orders", "order")
+    for packet in packets:
+        time.sleep(1.3 * retention_s / len(packets))
+        client.send_packets(encode_ack(PacketType.PUBACK, packet.packet_id))
+    client.disconnect()
+    time.sleep(retention_s / 3)
+    assert RawClient(edge, "device").receive_payloads(1) == ["order"]

@@ -3,15 +3,7 @@
 import time
 
 from harness.mqtt import MqttClient, add_edge
-from harness.raw_mqtt import (
-    PacketType,
-    RawClient,
-    encode_ack,
-    encode_packet,
-    encode_publish,
-    encode_subscribe,
-    encode_unsubscribe,
-)
+from harness.raw_mqtt import PacketType, RawClient, encode_ack, encode_packet, encode_subscribe, encode_unsubscribe
 
 
 def receive_pending_payloads(device):
@@ -45,17 +37,3 @@ def test_acknowledged_value_is_not_repeated(start_cluster):
         assert device.is_session_present
         payloads.append(receive_pending_payloads(device))
     assert payloads == [["value"], [], [], []], f"the payloads of four connections are {payloads}"
-
-
-def test_repeated_removal_keeps_a_later_value(start_cluster):
-    """The removal has found no group. The device repeats both publications, as after the loss of their PUBRECs."""
-    edge = add_edge(start_cluster(init_arguments=["--replicas=1"]), "--mqtt-anonymous")
-    packets = [encode_publish("lamp/state", payload, 2, index, True) for index, payload in enumerate(["", "on"], 1)]
-    for _ in range(2):
-        device = RawClient(edge, "lamp")
-        device.send_packets(*packets)
-        device.receive_through(PacketType.PUBREC, 2)
-        device.close()
-    reader = RawClient(edge, "reader")
-    reader.subscribe_filters("lamp/state")
-    assert receive_pending_payloads(reader) == ["on"]

@@ -211,7 +211,6 @@ def test_unacknowledged_value_is_repeated_until_its_ack(edge):
     assert RawClient(edge, "subscriber").receive_payloads(1) == ["next"]
 
 
-@pytest.mark.known_issue(1536)
 def test_group_is_deleted_with_its_expired_value(edge):
     require(MqttClient(edge, "sensor").publish("sensor", "1", retain=True, MessageExpiryInterval=1) == 0, "a refusal")
     assert poll_until(lambda: edge.send_http("GET", "/v1/groups/sensor")[0] == 404, 10)

@@ -4,7 +4,7 @@
 use crate::edge::Shared;
 use crate::outbox::{Caller, Timer};
 use crate::publications::Publications;
-use crate::stream::{Change, Stream};
+use crate::stream::{ACK_DELAY, Change, Stream};
 use crate::subject::check_pattern;
 use crate::topic::move_send;
 use crate::window::{OpenDelivery, Window, is_long_wait};
@@ -158,6 +158,8 @@ pub(crate) struct Connection {
     verified_index: u64,
     /// When that answer has arrived.
     verification_time: Time,
+    /// When an ack has last made the streams report their waits.
+    report_time: Time,
     publications: Publications,
     /// The states that the device has asked to save, with their tokens.
     unsaved_states: VecDeque<(u64, Bytes)>,
@@ -190,6 +192,7 @@ impl Connection {
             attach_id: None,
             verified_index: 0,
             verification_time: window.activity_time,
+            report_time: window.activity_time,
             publications: Publications::default(),
             unsaved_states: VecDeque::new(),
             loaded_state: Bytes::new(),
@@ -461,6 +464,11 @@ impl Connection {
             if stream.handle_ack(&mut link, sequence) {
                 self.advance_stream(context, shared, &group);
             }
+            if context.now - self.report_time >= ACK_DELAY {
+                self.report_time = context.now;
+                let (mut link, streams) = self.open_link(context, shared);
+                streams.values_mut().for_each(|stream| stream.report_wait(&mut link));
+            }
         }
     }
 
@@ -585,7 +593,7 @@ impl Connection {
     }
 
     pub fn handle_attachment(&mut self, context: &Context, shared: &mut Shared, attachment: Attachment) {
-        let Attachment { epoch, status, session, is_epoch_recent, .. } = attachment;
+        let Attachment { epoch, status, session, is_epoch_recent, retention_millis, .. } = attachment;
         let (name, is_session) = (status.group.clone(), status.group == self.identity.session);
         if self.phase == Phase::Claiming {
             self.attach_id = None;
@@ -604,7 +612,7 @@ impl Connection {
                 self.load_session(context, shared, session.unwrap_or_default());
             }
         } else if let Some(stream) = self.streams.get_mut(&name) {
-            stream.handle_attachment(status);
+            stream.handle_attachment(status, retention_millis);
             self.advance_stream(context, shared, &name);
         }
     }

@@ -138,7 +138,7 @@ pub struct Publication {
     pub is_retained: bool,
     /// Within the retention period, the session's publications to one group with the same key take effect once.
     pub idempotency_key: Option<String>,
-    /// With these and a key, a publication that has found no group is not saved at its repetition either.
+    /// With these and a key, a refused publication is not saved at its repetition either.
     pub repeat_terms: Option<RepeatTerms>,
     /// Whether a retained value creates its group, if that is absent.
     pub creates_group: bool,

@@ -88,12 +88,14 @@ pub struct ChainLink {
 
 implement_extended_serde!(ChainLink { previous, [id + ends_at_refusal, topic_version, repeat_terms] });
 
-/// Lets a shard drop the repetition of a send that has found no group. That would otherwise be saved after the later
-/// sends, whose repetitions have no effect.
+/// Lets a shard repeat its refusal of a send. The repetition would otherwise be saved after the later sends, whose own
+/// repetitions have no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RepeatTerms {
     /// Whether an earlier attempt may have been decided.
     pub is_repetition: bool,
+    /// Whether the device continues after every lasting refusal, and not only after that for an absent group.
+    pub accepts_refusals: bool,
     /// The device may lack the answers of at most this many of its last sends, which include this one.
     pub max_unanswered_count: u16,
 }

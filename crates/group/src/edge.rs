@@ -56,9 +56,11 @@ pub struct Attachment {
     pub session: Option<SessionState>,
     /// Whether the session got its epoch within [`crate::device::YIELD_PERIOD`]. Needs protocol version 6.
     pub is_epoch_recent: bool,
+    /// The group's retention period, or 0. Needs protocol version 6.
+    pub retention_millis: u64,
 }
 
-implement_extended_serde!(Attachment { id, table_id, head, epoch, status, [session + is_epoch_recent] });
+implement_extended_serde!(Attachment { id, table_id, head, epoch, status, [session + is_epoch_recent, retention_millis] });
 
 /// A device's membership from before a restore. The backup may have copied its session's record at another time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +98,9 @@ pub enum FromEdge {
     ActiveDevices(GroupName, Vec<PeerId>),
     /// Answered by [`ToEdge::DropMembership`] if the session's record lacks the group. Needs protocol version 6.
     VerifyMembership(Membership),
+    /// The device acknowledges earlier deliveries, while the messages of this group wait for their turn. That counts as
+    /// progress. Not answered. Needs protocol version 6.
+    ReportProgress(GroupName, PeerId),
 }
 
 /// A message from a primary to one edge.

@@ -72,7 +72,7 @@ impl ToShard {
             | Self::ConfirmFanOut(group, _)
             | Self::GetDestinations { group, .. }
             | Self::QueryMembers(crate::transient::MemberQuery { group, .. })
-            | Self::Edge(_, FromEdge::ActiveDevices(group, _))
+            | Self::Edge(_, FromEdge::ActiveDevices(group, _) | FromEdge::ReportProgress(group, _))
             | Self::Probe(group) => return keeps_name(group),
             Self::Edge(_, FromEdge::Fetch(_, fetch)) => return keeps_name(&mut fetch.report.group),
             Self::Reports(reports) => reports.retain_mut(|report| keeps_name(&mut report.group)),

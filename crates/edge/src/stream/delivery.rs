@@ -23,7 +23,8 @@ fn find_gap(status: &GroupStatus, after: Sequence) -> Option<(Sequence, GapReaso
 
 impl Stream {
     /// Takes the answer to the stream's attach.
-    pub fn handle_attachment(&mut self, status: GroupStatus) {
+    pub fn handle_attachment(&mut self, status: GroupStatus, retention_millis: u64) {
+        self.retention_millis = retention_millis;
         (self.attach_id, self.status) = (None, None);
         // Each deletion makes the stream attach again.
         self.needs_deletion_check = true;

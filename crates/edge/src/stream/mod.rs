@@ -9,9 +9,12 @@ use crate::connection::Link;
 use crate::outbox::{Caller, Timer};
 use crate::subject::{PrefixHash, hash_pattern_prefix};
 use crate::{Delivery, DeliveryId, OpenGroup};
+use listcast_directory::Context;
 use listcast_group::delivery::GroupStatus;
 use listcast_group::device::{DeviceAck, DeviceAction, Filter, FilterEnd};
+use listcast_group::edge::FromEdge;
 use listcast_group::{GroupName, Operation, OperationError, Response, Sequence};
+use listcast_wire::Time;
 pub(crate) use requests::Change;
 use requests::PendingChange;
 use smallvec::SmallVec;
@@ -21,6 +24,9 @@ use values::{UnacknowledgedRead, ValueRead};
 
 /// The acks of this time share one call per group.
 pub(crate) const ACK_DELAY: Duration = Duration::from_millis(250);
+
+/// A stream that waits for its turn reports that this often per retention period.
+const REPORT_COUNT: u32 = 16;
 
 /// The call that a stream waits for.
 enum StreamCall {
@@ -79,6 +85,10 @@ pub(crate) struct Stream {
     acknowledged: Sequence,
     saved: Sequence,
     unacknowledged_count: u32,
+    /// The group's retention period, as of the last attach, or 0.
+    retention_millis: u64,
+    /// When the device has last acknowledged a delivery of the stream, or the stream has reported a wait.
+    progress_time: Time,
     removal: Removal,
     /// Whether the stream waits in its connection's queue for room in the window.
     pub is_blocked: bool,
@@ -107,6 +117,8 @@ impl Stream {
             acknowledged: 0,
             saved: 0,
             unacknowledged_count: 0,
+            retention_millis: 0,
+            progress_time: Time(0),
             removal: Removal::None,
             is_blocked: false,
             open_group: None,
@@ -368,6 +380,7 @@ impl Stream {
     /// Handles the device's ack of a delivery, after which `delivered` was `sequence`. Returns whether a step may follow.
     pub fn handle_ack(&mut self, link: &mut Link, sequence: Sequence) -> bool {
         self.unacknowledged_count -= 1;
+        self.progress_time = link.context.now;
         self.unacknowledged_reads.iter_mut().for_each(UnacknowledgedRead::handle_ack);
         // No earlier delivery is unacknowledged when a notice is delivered.
         if matches!(self.removal, Removal::Delivered(_)) {
@@ -379,6 +392,19 @@ impl Stream {
             || is_removal_due
             || self.has_complete_filter()
             || self.has_acknowledged_read()
+    }
+
+    /// Must follow an ack of the device. Tells the group if its messages wait behind the deliveries of others, because that
+    /// time must not count toward their expiry after the connection has ended.
+    pub fn report_wait(&mut self, link: &mut Link) {
+        let Context { now, directory, .. } = *link.context;
+        let interval = Duration::from_millis(self.retention_millis).min(directory.settings().retention) / REPORT_COUNT;
+        let is_waiting = self.unacknowledged_count > 0 || self.is_blocked;
+        if is_waiting && !interval.is_zero() && now - self.progress_time >= interval {
+            self.progress_time = now;
+            let message = FromEdge::ReportProgress(self.group.clone(), link.identity.device);
+            link.shared.outbox.send_to_shard(link.context, directory.get_group_hash(&self.group), message);
+        }
     }
 
     /// Raises the cursor to `sequence`, or to `delivered` if the device has acknowledged everything.

@@ -16,7 +16,7 @@ use std::num::NonZeroU16;
 use std::time::Instant;
 
 /// The most unanswered publications above QoS 0 of a client of MQTT 5.
-pub(super) const RECEIVE_MAXIMUM: NonZeroU16 = NonZeroU16::new(128).unwrap();
+pub(crate) const RECEIVE_MAXIMUM: NonZeroU16 = NonZeroU16::new(128).unwrap();
 /// With this many requests or bytes, no packet is read. None of them waits for the client.
 const MAX_REQUEST_COUNT: usize = 256;
 const MAX_PAYLOAD_BYTES: usize = 256 << 10;
@@ -262,6 +262,7 @@ impl Connection {
         if let (QoS::ExactlyOnce, Some(packet_id)) = (qos, packet_id) {
             let new_key = self.next_key;
             self.next_key = new_key.wrapping_add(1);
+            self.exchanges.reopen_refused_publication(packet_id, publish.dup);
             let key = self.exchanges.open_publication(packet_id, new_key);
             if self.exchanges.is_durable() && self.exchanges.count_publications() > MAX_PUBLICATION_COUNT {
                 self.exchanges.close_publication(packet_id);
@@ -275,6 +276,7 @@ impl Connection {
         let may_differ = is_repeated && publish.dup && has_expiry;
         let repeat_terms = RepeatTerms {
             is_repetition: is_repeated || (qos == QoS::AtLeastOnce && publish.dup),
+            accepts_refusals: self.codec.is_version_5(),
             // MQTT 3.1.1 has no Receive Maximum, and keys only at QoS 2.
             max_unanswered_count: match self.codec.is_version_5() {
                 true => RECEIVE_MAXIMUM.get(),
@@ -322,7 +324,17 @@ impl Connection {
                 }
                 Err(error.into())
             }
-            result => result.map(|_| true).map_err(Refusal::from),
+            Err(error) => {
+                if let Request::Publish { packet_id: Some(packet_id), qos: QoS::ExactlyOnce, .. } =
+                    *self.requests.get_request(token)
+                    && self.codec.is_version_5()
+                    && self.policy.is_version_6_active
+                {
+                    self.exchanges.refuse_publication(packet_id);
+                }
+                Err(error.into())
+            }
+            Ok(_) => Ok(true),
         };
         self.handle_answer(now, token, result);
     }

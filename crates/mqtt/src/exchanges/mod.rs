@@ -7,6 +7,7 @@ mod identifiers;
 #[cfg(test)]
 mod model;
 
+use crate::connection::RECEIVE_MAXIMUM;
 use bytes::Bytes;
 use identifiers::Allocator;
 pub(crate) use identifiers::RESTORE_PACKET_ID;
@@ -66,6 +67,9 @@ struct State {
     /// Like `is_restore_unreported`, for a restore that is only possible.
     #[cbor(n(8), default)]
     is_possible_restore_unreported: bool,
+    /// The identifiers and the keys of the last refused publications, whose PUBRECs the client may lack.
+    #[n(9)]
+    refused_publications: Option<Vec<(NonZeroU16, u64)>>,
 }
 
 /// The exchanges of one connection, and its outputs that wait for a save.
@@ -117,7 +121,7 @@ impl<Output> Exchanges<Output> {
         has_filter: impl Fn(GroupHash) -> bool,
     ) -> Result<Vec<NonZeroU16>, minicbor::decode::Error> {
         self.state = minicbor::decode(stored)?;
-        self.needs_keys |= !self.state.publications.is_empty();
+        self.needs_keys |= !self.state.publications.is_empty() || self.state.refused_publications.is_some();
         let inherited = self.state.deliveries.iter().filter(|(_, delivery)| !delivery.is_received);
         self.inherited_ids = inherited.map(|(&id, _)| id).collect();
         self.abandon_deliveries(|delivery| delivery.sequence == 0 || !has_filter(delivery.group));
@@ -135,6 +139,7 @@ impl<Output> Exchanges<Output> {
     /// Ends the loaded exchanges, because a restore has rolled them back, while the client has continued them.
     pub fn void_exchanges(&mut self) {
         self.state.publications.clear();
+        self.state.refused_publications = None;
         self.state.deliveries.values_mut().for_each(|delivery| delivery.is_received = true);
         self.inherited_ids.clear();
         self.state.is_restore_unreported = true;
@@ -245,6 +250,27 @@ impl<Output> Exchanges<Output> {
         if self.state.publications.remove(&id).is_some() {
             self.record_change();
         }
+    }
+
+    /// Like [`Self::close_publication`], for the refusal of a shard, which repeats that for the same key.
+    pub fn refuse_publication(&mut self, id: NonZeroU16) {
+        if let Some(&key) = self.state.publications.get(&id).filter(|_| self.is_durable) {
+            let refused = self.state.refused_publications.get_or_insert_default();
+            refused.drain(..(refused.len() + 1).saturating_sub(RECEIVE_MAXIMUM.get().into()));
+            refused.push((id, key));
+        }
+        self.close_publication(id);
+    }
+
+    /// Must precede [`Self::open_publication`]. Only the DUP flag tells the repetition of a refused publication from the
+    /// next one with `id`, which may be the application's retry.
+    pub fn reopen_refused_publication(&mut self, id: NonZeroU16, is_duplicate: bool) {
+        let Some(refused) = &mut self.state.refused_publications else { return };
+        let Some(index) = refused.iter().position(|&(other, _)| other == id) else { return };
+        let (_, key) = refused.remove(index);
+        self.state.refused_publications.take_if(|refused| refused.is_empty());
+        self.state.publications.extend(is_duplicate.then_some((id, key)));
+        self.record_change();
     }
 
     /// Returns the groups whose messages the inherited deliveries wait for.
@@ -375,6 +401,7 @@ mod tests {
     #[test]
     fn largest_state_is_within_the_limit() {
         let mut exchanges = Exchanges::<()>::new(true);
+        exchanges.state.refused_publications = Some(vec![(NonZeroU16::MAX, u64::MAX); RECEIVE_MAXIMUM.get().into()]);
         let ids = (0..MAX_PUBLICATION_COUNT as u16).map(|index| FIRST_PACKET_ID.saturating_add(index));
         ids.for_each(|id| _ = exchanges.open_publication(id, u64::MAX));
         for index in 0..MAX_DELIVERY_COUNT {

@@ -134,7 +134,7 @@ impl Server<'_> {
                 self.review_membership(key, Membership { group, device: key.1, epoch: record.epoch, session_hash });
             }
             None if self.get_age_millis(record.clock) < FENCE_LIFETIME_MILLIS => {}
-            None if self.needs_dropped_sends(key, record) => {}
+            None if self.needs_refused_sends(key, record) => {}
             None => self.append_device_entry(DeviceEntry::Forget(key)),
             Some(session) if self.is_revived(&session.name, Sequence::MAX) => {
                 self.append_device_entry(DeviceEntry::Forget(key))
@@ -144,10 +144,10 @@ impl Server<'_> {
         }
     }
 
-    /// Returns whether the repetition of a dropped send could follow a later send whose idempotency key still counts. A
+    /// Returns whether the repetition of a refused send could follow a later send whose idempotency key still counts. A
     /// name stays in memory while it has such keys.
-    fn needs_dropped_sends(&self, (hash, _): DeviceKey, record: &DeviceRecord) -> bool {
-        record.dropped_sends.is_some()
+    fn needs_refused_sends(&self, (hash, _): DeviceKey, record: &DeviceRecord) -> bool {
+        record.refused_sends.is_some()
             && self.get_age_millis(record.clock) < self.get_cluster_retention_millis()
             && self.state.groups.iter_prefix(get_hash_prefix(hash)).any(|(name, _)| name.get_hash() == hash)
     }

@@ -5,7 +5,7 @@ use super::entry::ClockMillis;
 use bytes::Bytes;
 use listcast_directory::ShardId;
 use listcast_group::device::{DeviceAck, Epoch, Filter, Owner, SessionScope, SessionState, SessionTerms, StoredWill};
-use listcast_group::{GroupName, Sequence};
+use listcast_group::{GroupName, Refusal, Sequence};
 use listcast_wire::{PeerId, Threshold, ThresholdKind, as_positional};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -69,12 +69,15 @@ pub(crate) enum DeviceEntry {
     MarkPossiblyRestored(DeviceKey),
     /// Sets [`DeviceRecord::session_hash`]. Needs protocol version 6.
     SetSessionHash(DeviceKey, u64),
-    /// Adds to [`DeviceRecord::dropped_sends`], and keeps the last `max_count` of those. Needs protocol version 6.
-    RecordDroppedSend {
+    /// Adds to [`DeviceRecord::refused_sends`], and keeps the last `max_count` of those. Needs protocol version 6.
+    RecordRefusedSend {
         key: DeviceKey,
         digest: u64,
+        refusal: Refusal,
         max_count: u16,
     },
+    /// Removes the retained values whose expiry has passed. Needs protocol version 6.
+    ExpireValues(GroupName),
 }
 
 /// What the end of a session's last connection has made due.
@@ -130,7 +133,7 @@ pub(crate) struct DeviceRecord {
     /// The fence.
     #[n(0)]
     pub epoch: Epoch,
-    /// When the fence was raised, or a send was last dropped.
+    /// When the fence was raised, or a refused send was last recorded.
     #[n(1)]
     pub clock: ClockMillis,
     #[n(2)]
@@ -138,9 +141,17 @@ pub(crate) struct DeviceRecord {
     /// Locates the session of a group's member. The fence then lasts as long as the membership. Needs protocol version 6.
     #[n(3)]
     pub session_hash: Option<u64>,
-    /// The digests of the last sends that have found no group, and that the device may repeat. Needs protocol version 6.
+    /// The last ones that the device may repeat. Needs protocol version 6.
     #[n(4)]
-    pub dropped_sends: Option<Vec<u64>>,
+    pub refused_sends: Option<Vec<RefusedSend>>,
+}
+
+#[derive(Clone, Encode, Decode)]
+pub(crate) struct RefusedSend {
+    #[n(0)]
+    pub digest: u64,
+    #[cbor(n(1), with = "as_positional")]
+    pub refusal: Refusal,
 }
 
 impl Session {
@@ -290,17 +301,23 @@ impl DeviceTable {
         }
     }
 
-    pub fn has_dropped_send(&self, key: DeviceKey, compute_digest: impl FnOnce() -> u64) -> bool {
-        let digests = self.records.get(&key).and_then(|record| record.dropped_sends.as_ref());
-        digests.is_some_and(|digests| digests.contains(&compute_digest()))
+    pub fn find_refusal(&self, key: DeviceKey, compute_digest: impl FnOnce() -> u64) -> Option<Refusal> {
+        let (sends, digest) = (self.records.get(&key)?.refused_sends.as_ref()?, compute_digest());
+        sends.iter().find(|send| send.digest == digest).map(|send| send.refusal)
     }
 
-    pub(super) fn record_dropped_send(&mut self, key: DeviceKey, digest: u64, max_count: u16, clock: ClockMillis) {
+    pub(super) fn record_refused_send(
+        &mut self,
+        key: DeviceKey,
+        send: RefusedSend,
+        max_count: u16,
+        clock: ClockMillis,
+    ) {
         if let Some(record) = self.records.get_mut(&key) {
-            let digests = record.dropped_sends.get_or_insert_default();
-            digests.retain(|&other| other != digest);
-            digests.drain(..(digests.len() + 1).saturating_sub(max_count.max(1).into()));
-            digests.push(digest);
+            let sends = record.refused_sends.get_or_insert_default();
+            sends.retain(|other| other.digest != send.digest);
+            sends.drain(..(sends.len() + 1).saturating_sub(max_count.max(1).into()));
+            sends.push(send);
             record.clock = clock;
             self.dirty_keys.insert(key);
         }

@@ -114,7 +114,9 @@ impl Socket for NodeSocket {
     }
 
     fn has_unread_input(&self) -> bool {
-        !self.tcp.borrow().to_node.unread.is_empty() || self.is_closed()
+        // Without latency, the bytes that have waited for room arrive with the read that makes it.
+        let pipe = &self.tcp.borrow().to_node;
+        !pipe.unread.is_empty() || !(pipe.unsent.is_empty() || pipe.is_blocked) || self.is_closed()
     }
 
     fn is_ended(&self) -> bool {

@@ -238,11 +238,18 @@ impl Server<'_> {
         (send, terms): (&DeviceSend, Option<RepeatTerms>),
         row: StoredRow,
     ) -> Decision {
-        let (device, terms) = (key.1, terms.filter(|_| !send.creates_group));
-        let is_dropped = terms.is_some_and(|terms| terms.is_repetition)
-            && self.state.devices.has_dropped_send(key, || compute_send_digest(device, send));
-        // A new attempt with the same key may have been saved since.
-        require(!is_dropped || self.find_key_verdict(device, call, &row).is_some(), GroupNotFound)?;
+        let device = key.1;
+        // A new attempt with the same key may have been saved since the refusal.
+        if terms.is_some_and(|terms| terms.is_repetition)
+            && let Some(refusal) = self.state.devices.find_refusal(key, || compute_send_digest(device, send))
+            && self.find_key_verdict(device, call, &row).is_none()
+        {
+            return Err(refusal);
+        }
+        let is_final = |refusal: Refusal, terms: RepeatTerms| match refusal.reason {
+            GroupNotFound => !send.creates_group,
+            _ => terms.accepts_refusals && !is_transient(&refusal.into_error(&call.group)),
+        };
         // The send would delete a group that has just been created for its first value.
         let is_unused = self.state.find_live_group(&call.group).is_some_and(|group| group.is_unused());
         let decision = require(send.key.is_some() || !is_unused, GroupNotFound)
@@ -250,9 +257,9 @@ impl Server<'_> {
         match (decision, terms) {
             // A device's group comes and goes with its members, so its deletion says nothing about the key.
             (Err(Refusal { reason: PredecessorKey, value }), _) => Ok((value, None)),
-            (Err(refusal @ Refusal { reason: GroupNotFound, .. }), Some(terms)) => {
+            (Err(refusal), Some(terms)) if is_final(refusal, terms) => {
                 let (digest, max_count) = (compute_send_digest(device, send), terms.max_unanswered_count);
-                self.append_device_entry(DeviceEntry::RecordDroppedSend { key, digest, max_count });
+                self.append_device_entry(DeviceEntry::RecordRefusedSend { key, digest, refusal, max_count });
                 Err(refusal)
             }
             (decision, _) => decision,

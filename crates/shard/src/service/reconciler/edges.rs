@@ -5,6 +5,8 @@ use super::{FRAME_COST_BYTES, GROUP_COST_BYTES};
 use crate::outbox::ShardOutput;
 use crate::service::Server;
 use crate::state::devices::Session;
+use crate::state::entry::{Entry, GroupProgress};
+use crate::state::group::get_tick_millis;
 use listcast_group::delivery::{Broadcast, MessageBatch};
 use listcast_group::edge::{Attach, Attachment, EdgeUpdate, FromEdge, Head, RouteTableId, ToEdge};
 use listcast_group::protocol::{Message, ToMember};
@@ -80,6 +82,7 @@ impl Server<'_> {
             }
             _ if self.is_backlogged() => {}
             FromEdge::VerifyMembership(membership) => self.verify_membership(edge, membership),
+            FromEdge::ReportProgress(name, device) => self.record_device_progress(name, device),
             FromEdge::Attach(requests) => self.answer_attaches(edge, requests),
             FromEdge::Poll { confirmed } => self.answer_poll(edge, hash, confirmed),
         }
@@ -134,6 +137,17 @@ impl Server<'_> {
             for ((edge, _), message) in std::mem::take(&mut routes.waiting_requests) {
                 self.handle_edge_message(edge, 0, message);
             }
+        }
+    }
+
+    /// Restarts the retention period of the messages that `device` is owed in `name`, at most once per step of the clock.
+    fn record_device_progress(&mut self, name: GroupName, device: PeerId) {
+        let Some(group) = self.state.groups.get(&name).filter(|_| device.is_device()) else { return };
+        let Some(recipient) = group.find_recipient(device) else { return };
+        let tick_millis = get_tick_millis(group.get_retention_millis(&self.state.header));
+        if group.find_idle_start_clock(recipient).is_some_and(|clock| self.get_age_millis(clock) >= tick_millis) {
+            let recipients = vec![(device, recipient.acknowledged)];
+            self.append_lazy_entry(Entry::Progress(vec![GroupProgress { group: name, recipients }]));
         }
     }
 
@@ -193,7 +207,9 @@ impl Server<'_> {
             self.service.reconciler.routes.names.entry(name.clone()).or_insert(empty).edges.entry(edge).or_default();
         *last_id = id.max(*last_id);
         let session = self.state.devices.find_session(key).filter(|_| needs_session).map(Session::create_owner_state);
+        let group = self.state.groups.get(&name).filter(|_| self.context.directory.is_version_6_active());
         Some(Attachment {
+            retention_millis: group.map_or(0, |group| group.get_retention_millis(&self.state.header)),
             id,
             table_id,
             head: self.find_head(&name)?,

@@ -2,7 +2,7 @@
 
 use super::{Target, apply_ack, apply_effect};
 use crate::state::ShardState;
-use crate::state::devices::{DeviceEntry, Session};
+use crate::state::devices::{DeviceEntry, RefusedSend, Session};
 use crate::state::entry::{Effect, MAX_COUNTER};
 use listcast_group::device::{AUTOMATIC_ADMIN, DeviceAck};
 use listcast_group::{CreateOptions, GroupName};
@@ -36,8 +36,8 @@ impl ShardState {
             }
             DeviceEntry::ClearDueWill(key) => devices.update_session(key, Session::clear_earlier_wills),
             DeviceEntry::SetSessionHash(key, hash) => devices.set_session_hash(key, hash),
-            DeviceEntry::RecordDroppedSend { key, digest, max_count } => {
-                devices.record_dropped_send(key, digest, max_count, clock)
+            DeviceEntry::RecordRefusedSend { key, digest, refusal, max_count } => {
+                devices.record_refused_send(key, RefusedSend { digest, refusal }, max_count, clock)
             }
             DeviceEntry::SetAccount(key, account) => devices.set_account(key, account),
             DeviceEntry::SetState(key, state) => {
@@ -72,6 +72,10 @@ impl ShardState {
             }
             DeviceEntry::Leave(name, device) => {
                 self.update_group((storage, index), &name, |group, header| group.remove_device(device, header));
+                self.delete_unused_group((storage, index), &name);
+            }
+            DeviceEntry::ExpireValues(name) => {
+                self.update_group((storage, index), &name, |group, header| group.remove_expired_values(header));
                 self.delete_unused_group((storage, index), &name);
             }
             DeviceEntry::Acks(name, acks) if self.shard.contains_hash(name.get_hash()) => {

@@ -91,8 +91,10 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
         29 => DeviceEntry::MarkPossiblyRestored(key),
         30 => DeviceEntry::SetSessionHash((group.get_hash(), device), name.get_hash()),
         31 if variety % 2 == 0 => {
-            DeviceEntry::RecordDroppedSend { key: (group.get_hash(), device), digest: random, max_count: 2 }
+            let refusal = listcast_group::RefusalReason::GroupNotFound.into();
+            DeviceEntry::RecordRefusedSend { key: (group.get_hash(), device), digest: random, refusal, max_count: 2 }
         }
+        31 if variety % 4 == 1 => DeviceEntry::ExpireValues(group),
         _ => return None,
     })))
 }

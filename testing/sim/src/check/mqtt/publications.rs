@@ -116,14 +116,14 @@ fn must_follow(log: &Log, later: &Message, earlier: &Message) -> bool {
     }
     // The repetition of a message whose refusal was lost follows the messages that were pipelined behind it.
     let group = earlier.get_group();
-    let may_be_refused = group == LIMITED_GROUP || log.history.mqtt.may_refuse_sends;
     let is_refusal_fatal = !first_summary.connection.is_version_5 && !log.has_version_5_rules(earlier.start);
-    // Only with a key, and protocol version 6, is the repetition of a message that has found no group dropped too.
-    let stays_dropped = has_key(earlier)
+    // Only with a key, and protocol version 6, is the repetition of a dropped or refused message not saved.
+    let is_refusal_repeated = has_key(earlier)
         && !log.has_version_5_rules(earlier.start)
         && log.has_long_retention()
         && log.iter_calls(group, Operation::Purge).next().is_none();
-    let may_be_passed = (is_temporary(group) && !stays_dropped) || (may_be_refused && !is_refusal_fatal);
+    let may_be_refused = (group == LIMITED_GROUP && !is_refusal_repeated) || log.history.mqtt.may_refuse_sends;
+    let may_be_passed = (is_temporary(group) && !is_refusal_repeated) || (may_be_refused && !is_refusal_fatal);
     later.start > if may_be_passed { earlier.last_start } else { earlier.start } && !log.has_known_issue_1556(first)
 }
 

@@ -1,0 +1,53 @@
+"""The repetition of a publication at QoS 2 whose PUBREC was lost has the outcome of its first attempt."""
+
+import pytest
+
+from harness import require
+from harness.mqtt import add_edge
+from harness.raw_mqtt import PacketType, RawClient, encode_publish
+
+DUP_FLAG = 0x08
+
+
+@pytest.fixture
+def edge(start_cluster):
+    return add_edge(start_cluster(init_arguments=["--replicas=1"]), "--mqtt-anonymous")
+
+
+def send_publications(client, *packets, is_duplicate=False):
+    """Returns the reason codes of the PUBRECs, and sends no PUBREL."""
+    client.send_packets(*(bytes([packet[0] | DUP_FLAG * is_duplicate]) + packet[1:] for packet in packets))
+    answers = client.receive_through(PacketType.PUBREC, len(packets))
+    return [(answer.payload or b"\0")[0] for answer in answers if answer.type == PacketType.PUBREC]
+
+
+def test_repeated_removal_keeps_a_later_value(edge):
+    """The removal has found no group."""
+    packets = [encode_publish("lamp/state", payload, 2, index, True) for index, payload in enumerate(["", "on"], 1)]
+    for is_duplicate in (False, True):
+        assert send_publications(RawClient(edge, "lamp"), *packets, is_duplicate=is_duplicate) == [0x10, 0]
+    reader = RawClient(edge, "reader")
+    reader.subscribe_filters("lamp/state")
+    assert reader.receive_payloads(1) == ["on"]
+
+
+def test_repetition_of_a_refused_publication_follows_no_later_one(edge):
+    edge.create_group("lamp", [edge], max_bytes=1000)
+    packets = [encode_publish("lamp/state", payload, 2, index) for index, payload in enumerate(["1" * 2000, "2"], 1)]
+    assert send_publications(RawClient(edge, "lamp"), *packets) == [0x97, 0]
+    edge.call_route("PATCH", "/v1/groups/lamp", {"max_bytes": 100_000})
+    client = RawClient(edge, "lamp")
+    assert send_publications(client, *packets, is_duplicate=True) == [0x97, 0]
+    # The application's retry is a new publication.
+    assert send_publications(client, packets[0]) == [0]
+
+
+@pytest.mark.known_issue(1574)
+def test_repetition_after_a_namespace_change_is_not_saved_again(edge):
+    groups, packet = ["room", "room%2F42"], encode_publish("room/42/orders", "order", 2)
+    for group in groups:
+        edge.create_group(group, [edge])
+    require(send_publications(RawClient(edge, "phone"), packet) == [0], "the first attempt was refused")
+    edge.run_command("namespace", "create", "room/")
+    require(send_publications(RawClient(edge, "phone"), packet, is_duplicate=True) == [0], "the repetition was refused")
+    assert list(edge.read_retained_messages(groups).values()) == [b"order"]
