@@ -33,6 +33,7 @@ The random workload of edge-only devices is gone. Their checker still judges the
 ### Wrong guesses
 
 - A notice `removed` can precede the SUBACK of a filter that it has ended, because that SUBACK waits for other filters of its packet. That was taken for harmless, and became [1571](bugs/bug-1571-removal-ends-a-later-filter.md).
+- A socket looked empty to a takeover while the client's bytes waited for room in it, which no socket without latency does. The checker then took a DISCONNECT that had not arrived for an ignored one (seed 11080).
 - A repeated SUBSCRIBE moves the retained values that are still due to its own position.
 - A client of MQTT 3.1.1 whose own backlog fills a group's `max_bytes` is closed at each repetition of its publication, before it gets a delivery. No promise covers that, so the workload lifts the limit at its end.
 - A delivery at QoS 2 whose filter is revoked gets its PUBREL only on the next connection. The checker demands one only for a message that is still owed.

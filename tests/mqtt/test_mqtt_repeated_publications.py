@@ -33,6 +33,7 @@ def test_repeated_removal_keeps_a_later_value(edge):
 
 def test_repetition_of_a_refused_publication_follows_no_later_one(edge):
     edge.create_group("lamp", [edge], max_bytes=1000)
+    edge.save_message("lamp", "0" * 500)
     packets = [encode_publish("lamp/state", payload, 2, index) for index, payload in enumerate(["1" * 2000, "2"], 1)]
     assert send_publications(RawClient(edge, "lamp"), *packets) == [0x97, 0]
     edge.call_route("PATCH", "/v1/groups/lamp", {"max_bytes": 100_000})
