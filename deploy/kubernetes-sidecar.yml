@@ -46,12 +46,17 @@ spec:
         # Replace the image and the command with those of the application.
         - name: gateway
           image: listcast
-          command: [sh, -ec]
+          command: [bash, -ec]
           args:
             - |
-              listcast group join presence
-              listcast send presence online --key "$POD_NAME" --leased
-              exec listcast listen
+              announce_pod() { listcast group join presence && listcast send presence online --key "$POD_NAME" --leased; }
+              announce_pod
+              # A pod whose lease has expired gets `long_absence`, and has no groups. After a failure, Kubernetes restarts it.
+              listener_id=$BASHPID
+              exec listcast listen --json > >(while read -r event; do
+                printf '%s\n' "$event"
+                case "$event" in *'"type":"long_absence"'*) announce_pod || kill "$listener_id" ;; esac
+              done)
           env:
             - { name: LISTCAST_DATA_DIR, value: /var/lib/listcast/data }
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }

@@ -53,6 +53,8 @@ spec:
             - |
               # Exit code 3 says that the other pods have a cluster, which a founder with a new volume then joins.
               if [ "$POD_NAME" = "$FOUNDER" ]; then listcast init --wait-for-seeds || [ "$?" = 3 ]; fi
+              # Kubernetes restarts a drained node, which must not take replicas again.
+              if [ -e "$LISTCAST_DATA_DIR.no-storage" ]; then export LISTCAST_NO_STORAGE=true; fi
               case "$POD_IP" in *:*) address="[$POD_IP]:7400" ;; *) address="$POD_IP:7400" ;; esac
               exec listcast node --json --listen "$address" --api "$address" --site "${ZONE:-default}"
           env:

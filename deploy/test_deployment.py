@@ -1,10 +1,12 @@
 """Validates what other tools read, and runs the pods of the Kubernetes manifest as local processes."""
 
+import json
 import os
 import random
 import re
 import secrets
 import shutil
+import signal
 import subprocess
 import time
 from contextlib import ExitStack
@@ -81,6 +83,7 @@ class Pod:
     def start(self, exit_stack, **variables):
         process = subprocess.Popen(CONTAINER["command"] + CONTAINER["args"], env=self.variables | variables)
         exit_stack.callback(exit_stack.enter_context(process).kill)
+        return process
 
     def check_probe(self, name):
         try:
@@ -139,7 +142,38 @@ def test_pods_start_from_nothing_and_again_after_all_have_stopped(tmp_path, late
         assert len({(pod.volume / "cluster.id").read_text() for pod in pods}) == 1
 
 
-def test_presence_of_a_killed_pod_with_a_sidecar_ends_by_itself(node, tmp_path):
+def test_drained_pod_takes_no_replicas_after_kubernetes_has_restarted_it(tmp_path):
+    (tmp_path / "secret").write_text(secrets.token_hex(32))
+    subnet = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+    ips = [f"{subnet}.{index + 1}" for index in range(6)]
+    first_pod, *_, last_pod = pods = [Pod(tmp_path, ips, index) for index in range(len(ips))]
+
+    def wait_until_settled(host_count):
+        def is_settled():
+            status = json.loads(first_pod.run_command("status", "--json"))["cluster"]
+            names = ("live_storage_host_count", "under_replicated_shard_count", "moving_shard_count")
+            return [status[name] for name in names] == [host_count, 0, 0]
+
+        wait_until(lambda: all(pod.check_probe("readinessProbe") for pod in pods), "all pods to be ready")
+        wait_until(is_settled, f"full replication on {host_count} hosts")
+
+    with ExitStack() as exit_stack:
+        *_, process = [pod.start(exit_stack, FOUNDER="listcast-0") for pod in pods]
+        wait_until_settled(6)
+        peer_id = json.loads(last_pod.run_command("status", "--json"))["peer_id"]
+        last_pod.volume.with_suffix(".no-storage").touch()
+        last_pod.run_command("peer", "drain")
+        process.wait(TIMEOUT)
+        process = last_pod.start(exit_stack)
+        wait_until_settled(5)
+        process.terminate()
+        process.wait(TIMEOUT)
+        pods.pop()
+        first_pod.run_command("peer", "decommission", peer_id)
+        wait_until_settled(5)
+
+
+def test_presence_of_a_pod_with_a_sidecar_returns_after_an_expiry_and_ends_after_a_kill(node, tmp_path):
     pod_spec = SIDECAR_RESOURCES[0]["spec"]["template"]["spec"]
     [sidecar], [application] = pod_spec["initContainers"], pod_spec["containers"]
     variables = {variable["name"]: variable["value"] for variable in sidecar["env"] if "value" in variable}
@@ -160,8 +194,21 @@ def test_presence_of_a_killed_pod_with_a_sidecar_ends_by_itself(node, tmp_path):
         return [entry["key"] for entry in node.get_json("/v1/groups/presence/state")["entries"]]
 
     with ExitStack() as exit_stack:
-        for container in (sidecar, application):
-            process = subprocess.Popen(container["command"] + container["args"], env=variables)
+        processes = [subprocess.Popen(each["command"] + each["args"], env=variables) for each in (sidecar, application)]
+        for process in processes:
             exit_stack.callback(exit_stack.enter_context(process).kill)
         wait_until(lambda: list_keys() == ["gateway-1"], "the pod's key")
+        processes[0].send_signal(signal.SIGSTOP)
+        wait_until(lambda: list_keys() == [], "the expiry of the lease")
+        processes[0].send_signal(signal.SIGCONT)
+
+        def has_returned():
+            # Kubernetes restarts a container that has ended.
+            for index, process in enumerate(processes):
+                if process.poll() is not None:
+                    processes[index] = exit_stack.enter_context(subprocess.Popen(process.args, env=variables))
+                    exit_stack.callback(processes[index].kill)
+            return list_keys() == ["gateway-1"]
+
+        wait_until(has_returned, "the return of the pod's key")
     wait_until(lambda: list_keys() == [], "the removal of the pod's key")

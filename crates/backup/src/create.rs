@@ -108,7 +108,11 @@ pub async fn create_backup<'a, S: Source, T: Store>(
         // The first error is the cause. Without this write, the next backup only copies more.
         drop(job.write_incomplete_manifest().await);
     }
-    result
+    // The store has changed, so a refused read is no refusal of the backup.
+    result.map_err(|error| match error {
+        BackupError::Refused(refusal) => report_unavailable("the cluster", refusal.message),
+        error => error,
+    })
 }
 
 /// Returns the shards of the newest manifest that is not damaged. Fails if the store has another history than `cluster`.

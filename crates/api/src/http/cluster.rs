@@ -6,7 +6,7 @@ use super::{
     peers::convert_to_millis,
 };
 use axum::{Json, body::Body, http::Uri};
-use listcast_frames::json::{ErrorBody, SettingsBody};
+use listcast_frames::json::{ErrorBody, SettingsBody, deserialize_nullable};
 use listcast_node::ClusterStatus;
 use serde::Deserialize;
 use std::time::Duration;
@@ -17,8 +17,9 @@ use utoipa::{IntoParams, ToSchema};
 struct SettingsUpdate {
     /// How long a member may make no progress before it gets a gap notice.
     retention_ms: Option<u64>,
-    /// How long a peer without a lease may be absent before it is decommissioned. With 0, it never is.
-    peer_expiry_ms: Option<u64>,
+    /// How long a peer without a lease may be absent before it is decommissioned. With null or 0, it never is.
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    peer_expiry_ms: Option<Option<u64>>,
     /// The number of hosts that hold each sealed segment, from the write quorum to 16.
     segment_copy_count: Option<u8>,
 }
@@ -55,6 +56,7 @@ fn describe_settings(ClusterStatus { settings, shard_count, peer_expiry, .. }: C
     responses((status = OK, body = SettingsBody), (status = "default", body = ErrorBody)))]
 pub(super) async fn update_settings(state: SharedState, body: Body) -> Result<Json<SettingsBody>, ApiError> {
     let SettingsUpdate { retention_ms, peer_expiry_ms, segment_copy_count } = read_json_body(body).await?;
+    let peer_expiry_ms = peer_expiry_ms.map(Option::unwrap_or_default);
     let update = listcast_node::SettingsUpdate {
         retention: retention_ms.map(Duration::from_millis),
         peer_expiry: peer_expiry_ms.map(|millis| (millis > 0).then(|| Duration::from_millis(millis))),

@@ -37,7 +37,8 @@ struct NamespaceRequest {
     #[serde(deserialize_with = "deserialize_nullable")]
     group_levels: Option<Option<u64>>,
     /// The site of its groups' primaries. Only a creation may name one.
-    site: Option<String>,
+    #[serde(deserialize_with = "deserialize_nullable")]
+    site: Option<Option<String>>,
 }
 
 /// The only parameter of a route's path.
@@ -62,7 +63,8 @@ fn parse_prefix(text: &str) -> Result<Prefix, OperationError> {
 async fn read_update(node: &Node, body: Body) -> Result<impl Fn(&mut Namespace) + use<>, OperationError> {
     let NamespaceRequest { max_bytes, group_levels, site } = read_json_body(body).await?;
     let site = match site {
-        Some(site_name) => Some(node.find_storage_site(&site_name).await?),
+        Some(Some(site_name)) => Some(Some(node.find_storage_site(&site_name).await?)),
+        Some(None) => Some(None),
         None => None,
     };
     let group_levels = group_levels.map(|levels| levels.map(u8::try_from).transpose()).transpose();
@@ -70,7 +72,7 @@ async fn read_update(node: &Node, body: Body) -> Result<impl Fn(&mut Namespace) 
     Ok(move |namespace: &mut Namespace| {
         namespace.max_bytes = max_bytes.unwrap_or(namespace.max_bytes);
         namespace.group_levels = group_levels.unwrap_or(namespace.group_levels);
-        namespace.site = site.or(namespace.site);
+        namespace.site = site.unwrap_or(namespace.site);
     })
 }
 

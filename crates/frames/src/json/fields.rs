@@ -127,6 +127,8 @@ pub(super) fn deserialize_id<'de, D: Deserializer<'de>>(deserializer: D) -> Resu
 }
 
 /// Deserializes a field for which null, `Some(None)`, differs from absent, `None`.
-pub fn deserialize_nullable<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Option<u64>>, D::Error> {
+pub fn deserialize_nullable<'de, T: serde::Deserialize<'de>, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Option<T>>, D::Error> {
     Option::deserialize(deserializer).map(Some)
 }

@@ -154,15 +154,22 @@ impl Inbox {
         if !membership.apply_ack(context.now, sequence, event_id) {
             return;
         }
-        if let Some(subscriber) = self.subscriber {
-            self.activity_time = Some(context.now);
-            self.backpressure.record_ack(context.now, subscriber.is_full);
-            self.holders.record_ack(key);
-        }
+        self.record_activity(context.now, key);
+        let membership = &mut self.table.entries[key];
         self.reports.queue_report(context, key, membership);
         self.acks.set_unsaved(membership, true);
         if membership.acknowledged > membership.delivered {
             self.mark_changed(key);
+        }
+    }
+
+    /// Records that the application has acknowledged something new of the group `key`.
+    #[inline]
+    fn record_activity(&mut self, now: Time, key: Key) {
+        if let Some(subscriber) = self.subscriber {
+            self.activity_time = Some(now);
+            self.backpressure.record_ack(now, subscriber.is_full);
+            self.holders.record_ack(key);
         }
     }
 
@@ -182,7 +189,7 @@ impl Inbox {
             _ if let Err(error) = self.acks.check_capacity() => error,
             _ => {
                 let key = self.table.find_or_insert_key(&group);
-                self.defer_ack(context.now, source, key, ack);
+                self.defer_new_ack(context.now, source, key, ack);
                 if source.token_id.is_some() && !self.table.entries[key].is_outdated() {
                     self.require_current_status(key);
                 }
@@ -203,6 +210,22 @@ impl Inbox {
         });
         membership.rewind(None);
         membership.update_rare_fields(|fields| fields.is_paused = true);
+    }
+
+    /// Defers an ack that has just arrived. That of a further delivered message counts as activity at once, because the
+    /// application's other groups must not expire during an outage of this one's shard.
+    pub(super) fn defer_new_ack(&mut self, now: Time, source: AckSource, key: Key, ack: (Sequence, EventId)) {
+        let (membership, (sequence, _)) = (&self.table.entries[key], ack);
+        let delivered_sequence = membership.delivered.sequence;
+        let covering_keys = (key, sequence, None)..=(key, delivered_sequence, Some(NonZeroU64::MAX));
+        if membership.acknowledged.sequence < sequence
+            && sequence <= delivered_sequence
+            && self.acks.unverified.range(covering_keys).next().is_none()
+        {
+            self.read_progress.record_ack(now, key, membership, sequence);
+            self.record_activity(now, key);
+        }
+        self.defer_ack(now, source, key, ack);
     }
 
     /// Keeps an ack for [`Self::verify_acks`].

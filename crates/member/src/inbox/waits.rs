@@ -119,7 +119,7 @@ impl Inbox {
         if is_verified {
             self.ack(context, source, group.as_str(), ack);
         } else {
-            self.defer_ack(now, source, key, ack);
+            self.defer_new_ack(now, source, key, ack);
             if !is_outdated {
                 self.require_current_status(key);
             }

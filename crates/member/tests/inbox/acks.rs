@@ -113,7 +113,7 @@ fn application_is_stalled_only_in_a_group_whose_messages_it_has_ignored_for_the_
 }
 
 /// Lets `duration` pass, and returns the report of group 0 that a status then causes.
-fn request_report(harness: &mut Harness, duration: Duration) -> Report {
+pub fn request_report(harness: &mut Harness, duration: Duration) -> Report {
     harness.advance_time(duration);
     harness.reports.clear();
     harness.push_statuses();

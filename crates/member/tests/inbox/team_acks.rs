@@ -1,5 +1,6 @@
 //! The acks of a team's token, which may have been revoked while the node was cut off.
 
+use crate::acks::request_report;
 use crate::harness::*;
 use listcast_directory::{Change, ClusterToken, Right, Rights, TenancyChange};
 use listcast_group::Sequence;
@@ -75,5 +76,27 @@ fn only_the_first_of_steady_acks_waits_and_a_new_subscription_resumes_after_it()
         ack_with_token(&mut harness, sequence);
         assert!(!has_deferred_ack(&harness), "the ack {sequence} waits");
         harness.answer_fetches();
+    }
+}
+
+#[test]
+fn deferred_ack_of_a_further_message_is_progress_for_the_groups_that_wait_behind_it() {
+    // The groups 0 and 2 have the same holder.
+    let mut harness = create_member();
+    harness.ack(0, 10, 0);
+    for (number, last_sequence) in [(2, 10), (0, 11)] {
+        harness.set_status(number, last_sequence, &[Interval::open(1, 1)]);
+        harness.push_statuses();
+        harness.answer_fetches();
+        harness.read_events();
+        harness.advance_time(10 * SECOND);
+    }
+    let source = AckSource { subscriber: SUBSCRIBER, token_id: TOKEN_ID.try_into().ok() };
+    for (sequence, expected_is_stalled) in [(1, false), (3, false), (3, true), (2, true), (4, false)] {
+        harness.advance_time(RETENTION);
+        harness.call_member(|member, context, _| member.ack(context, source, get_group(2).as_str(), sequence, 0));
+        let is_stalled = request_report(&mut harness, SECOND).is_stalled(RETENTION.as_millis() as u64);
+        assert!(has_deferred_ack(&harness));
+        assert_eq!(is_stalled, expected_is_stalled, "after the ack of {sequence}");
     }
 }
