@@ -2,10 +2,11 @@
 
 use crate::harness::{CALLER, DAY, Harness, LARGE_GROUP_PEERS, OFFLINE_PEER, create_send};
 use crate::operations::{CALLER_ID, SECOND, create_absent_peer, create_ack, create_text_send};
+use listcast_group::delivery::Broadcast;
 use listcast_group::protocol::{ToMember, ToShard};
 use listcast_group::{CreateOptions, GroupSettings, GroupUpdate, MAX_DELETED_MESSAGES, Operation, SendOptions};
 use listcast_shard::ShardOutput;
-use listcast_wire::PeerId;
+use listcast_wire::{PeerId, decode};
 use rustix::time::{ClockId, clock_gettime};
 use std::time::Duration;
 
@@ -97,6 +98,58 @@ fn deletion_at_the_limit_visits_no_retained_tombstone() {
                 .for_each(|next| assert_eq!(delete_message(&mut harness, next), deleted_count < max_count))
         })
     });
+}
+
+#[test]
+fn deletion_visits_no_offline_member() {
+    assert_time_is_independent(50_000, |member_count| {
+        let mut harness = create_group_with_offline_members(member_count);
+        let mut delete_message = |sequence| {
+            harness.call_group("chat", Operation::DeleteMessage { sequence, requires_sender: false }).unwrap();
+        };
+        delete_message(1);
+        measure_cpu_time(|| (2..=500).for_each(delete_message))
+    });
+}
+
+#[test]
+fn deletion_in_a_large_group_notifies_each_live_recipient_at_once() {
+    let mut harness = Harness::create_large_group();
+    let mut expected = Vec::from_iter([CALLER].into_iter().chain(LARGE_GROUP_PEERS).map(u32::from));
+    let change_membership = |harness: &mut Harness, number, is_member| {
+        let peer = Some(PeerId([number; 16]));
+        harness.run_call(if is_member { Operation::Join { peer } } else { Operation::Leave { peer } }, None).unwrap();
+    };
+    for sequence in 1..=5 {
+        match sequence {
+            2 => change_membership(&mut harness, 50, false),
+            3 => change_membership(&mut harness, 50, true),
+            4 => {
+                harness.add_member(LARGE_GROUP_PEERS.end);
+                expected.push(LARGE_GROUP_PEERS.end.into());
+            }
+            5 => harness.admit_peer(60),
+            _ => {}
+        }
+        harness.advance_time(Duration::from_millis(20));
+        harness.run_call(Operation::DeleteMessage { sequence, requires_sender: false }, None).unwrap();
+        let mut notified = Vec::new();
+        for output in &harness.outputs {
+            match output {
+                ShardOutput::ToMember { to, message: ToMember::Statuses(statuses), .. } => {
+                    notified.extend(statuses.iter().map(|_| to.index.0));
+                }
+                ShardOutput::Multicast { destinations, body, .. } => {
+                    let Ok(Broadcast::Status(status, _)) = decode(body) else { panic!("the multicast is no status") };
+                    assert_eq!(status.deletions.sequences, Vec::from_iter(1..=sequence));
+                    notified.extend(destinations.indexes().iter().map(|index| index.0));
+                }
+                _ => {}
+            }
+        }
+        notified.sort_unstable();
+        assert_eq!(notified, expected, "sequence is {sequence}");
+    }
 }
 
 #[test]

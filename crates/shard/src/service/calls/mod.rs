@@ -221,16 +221,15 @@ impl Server<'_> {
             self.discard_row(&rows::get_deleted_name_key(name));
         }
         let changed_recipients = match effect {
-            Some(Effect::Create { .. } | Effect::Delete | Effect::Purge { .. } | Effect::DeleteMessage { .. }) => {
-                Some(None)
-            }
+            Some(Effect::Create { .. } | Effect::Delete | Effect::Purge { .. }) => Some(None),
             Some(Effect::Join(peer) | Effect::Leave(peer)) => Some(Some(peer)),
             _ => None,
         };
         // These say nothing about the request that the session's counter stands for.
         let is_foreign = |reason| matches!(reason, RefusalReason::CounterReused | RefusalReason::SessionExpired);
         let session = call.session.filter(|_| !verdict.is_err_and(|refusal| is_foreign(refusal.reason)));
-        let removes_payloads = matches!(effect, Some(Effect::Purge { .. } | Effect::DeleteMessage { .. }));
+        let deletes_message = matches!(effect, Some(Effect::DeleteMessage { .. }));
+        let removes_payloads = deletes_message || matches!(effect, Some(Effect::Purge { .. }));
         let outdates_edges = removes_payloads
             || matches!(effect, Some(Effect::Delete))
             || matches!(effect, Some(Effect::Leave(peer)) if peer.is_device());
@@ -273,6 +272,9 @@ impl Server<'_> {
             _ => {}
         }
         changed_recipients.into_iter().for_each(|peer| self.handle_recipient_change(name, peer));
+        if deletes_message {
+            self.announce_deletion(name);
+        }
         if removes_payloads {
             self.require_notice_confirmations(name);
         }

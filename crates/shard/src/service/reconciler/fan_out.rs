@@ -2,7 +2,7 @@
 
 use super::repairs::Task;
 use super::turn_queue::Process;
-use super::watch::{get_report_timeout, get_size_class, is_behind};
+use super::watch::{Watches, get_report_timeout, get_size_class, is_behind};
 use crate::outbox::{MulticastSource, ShardOutput};
 use crate::service::Server;
 use crate::state::group::{Group, Recipient};
@@ -50,6 +50,12 @@ impl Destinations {
     pub fn record_change(&mut self, directory: &Directory, peer: PeerId, member_count: usize) -> bool {
         self.changed_processes.extend(directory.find_live_endpoint(&peer).map(|endpoint| (endpoint, peer)));
         self.directory_version == directory.version() && self.changed_processes.len() <= member_count
+    }
+}
+
+impl Watches {
+    fn take_destinations(&mut self, name: &GroupName) -> Option<Destinations> {
+        self.groups.get_mut(name)?.large_group.as_mut()?.cached.take()
     }
 }
 
@@ -112,9 +118,13 @@ impl Server<'_> {
         &self,
         name: &GroupName,
         group: &Group,
-        mut cached: Destinations,
+        cached: Option<Destinations>,
         sequence: Sequence,
     ) -> Destinations {
+        let Some(mut cached) = cached.filter(|cached| cached.directory_version == self.context.directory.version())
+        else {
+            return self.list_destinations(name, group.iter_members(), (sequence, sequence));
+        };
         let mut changed = std::mem::take(&mut cached.changed_processes);
         if changed.is_empty() {
             return cached;
@@ -132,6 +142,19 @@ impl Server<'_> {
         Destinations { listed, ..cached }
     }
 
+    /// Returns the live members of the large group `name` in peer order. It shares the cached destinations with the sends.
+    pub(super) fn list_live_members(&mut self, name: &GroupName) -> Option<Vec<PeerId>> {
+        let group = self.state.groups.get(name).filter(|group| get_size_class(group).is_large())?;
+        let cached = self.service.reconciler.watches.take_destinations(name);
+        let found = self.update_destinations(name, group, cached, group.last_sequence + 1);
+        let listed = found.listed.indexes().iter().filter_map(|&index| self.context.directory.get_peer(index));
+        let peers = listed.map(|record| record.peer_id).chain(found.unlisted.iter().map(|&(_, peer)| peer));
+        let peers = peers.sorted_unstable().collect();
+        let large_group = self.service.reconciler.watches.groups.get_mut(name)?.large_group.get_or_insert_default();
+        large_group.cached = Some(Destinations { behind_mask: BehindMask::ALL, ..found });
+        Some(peers)
+    }
+
     /// Must follow the entry of the message `sequence`. Returns what its multicast needs, unless no member is live.
     pub(in crate::service) fn begin_fan_out(
         &mut self,
@@ -142,12 +165,8 @@ impl Server<'_> {
         let (now, group) = (self.context.now, self.state.groups.get(name)?);
         let (size_class, watches) = (get_size_class(group), &mut self.service.reconciler.watches);
         watches.record_change(self.context, name, group, self.log.get_last_index());
-        let cached = size_class.is_large().then(|| watches.groups.get_mut(name)?.large_group.as_mut()?.cached.take());
-        let cached = cached.flatten().filter(|cached| cached.directory_version == self.context.directory.version());
-        let found = match cached {
-            Some(cached) => self.update_destinations(name, group, cached, sequence),
-            None => self.list_destinations(name, group.iter_members(), (sequence, sequence)),
-        };
+        let cached = size_class.is_large().then(|| watches.take_destinations(name)).flatten();
+        let found = self.update_destinations(name, group, cached, sequence);
         let reconciler = &mut self.service.reconciler;
         found.unlisted.iter().for_each(|&process| reconciler.queue_status(process, name, false));
         let mut fan_out = FanOut {

@@ -31,6 +31,16 @@ impl Reconciler {
     }
 }
 
+fn get_recipient_size_class(group: &Group) -> SizeClass {
+    SizeClass::from_member_count(group.get_sizes().recipient_count as usize)
+}
+
+/// Returns whether two recipients of one group agree in all that [`Server::create_status`] reads.
+fn has_equal_status(first: &Recipient, second: &Recipient) -> bool {
+    (first.acknowledged, first.expired_through, &first.intervals, first.get_purged_ranges())
+        == (second.acknowledged, second.expired_through, &second.intervals, second.get_purged_ranges())
+}
+
 impl Server<'_> {
     /// Returns the `last_sequence` for a recipient of `group`. A retired group has missed the skip of a forced recovery,
     /// below which cursors are valid. `sequence_floor` alone may be too high: it differs among the replicas after a split.
@@ -95,36 +105,55 @@ impl Server<'_> {
                 .cached
                 .take_if(|cached| peer.is_none_or(|peer| !cached.record_change(directory, peer, member_count)));
         }
-        let recipients: Vec<&Recipient> = match peer {
+        let size_class = peer.map_or_else(|| get_recipient_size_class(group), |_| SizeClass::default());
+        self.announce_statuses(name, size_class, |group| match peer {
             Some(peer) => group.find_recipient(peer).into_iter().collect(),
             None => group.iter_recipients().collect(),
-        };
+        });
+    }
+
+    /// Must follow the deletion of a message. It changes no membership, so a large group visits only its live members.
+    pub(in crate::service) fn announce_deletion(&mut self, name: &GroupName) {
+        let Some(group) = self.state.groups.get(name) else { return };
+        self.service.reconciler.watches.record_change(self.context, name, group, self.log.get_last_index());
+        let size_class = get_recipient_size_class(group);
+        let live_peers = self.list_live_members(name);
+        self.announce_statuses(name, size_class, |group| match live_peers {
+            Some(peers) => {
+                let members = peers.into_iter().filter_map(|peer| group.find_member(peer));
+                members.chain(group.iter_former_members()).collect()
+            }
+            None => group.iter_recipients().collect(),
+        });
+    }
+
+    /// Sends a status to each recipient from `list_recipients` that is live and behind.
+    fn announce_statuses(
+        &mut self,
+        name: &GroupName,
+        size_class: SizeClass,
+        list_recipients: impl FnOnce(&Group) -> Vec<&Recipient>,
+    ) {
+        let group = &self.state.groups[name];
+        let recipients = list_recipients(group);
         // The members of a group that was created with all of them have the same status.
-        let size_class = SizeClass::from_member_count(recipients.len());
-        let median = recipients.get(recipients.len() / 2).filter(|_| size_class.is_large());
-        let common_status = median.map(|recipient| self.create_status(name, Some(group), Some(recipient)));
+        let median = recipients.get(recipients.len() / 2).copied().filter(|_| size_class.is_large());
         let mut destinations = Vec::new();
         for recipient in recipients.into_iter().filter(|recipient| is_behind(recipient, group.last_sequence)) {
             let Some(endpoint) = self.get_live_members().find_endpoint(recipient) else { continue };
-            if common_status
-                .as_ref()
-                .is_some_and(|status| *status == self.create_status(name, Some(group), Some(recipient)))
-            {
+            if median.is_some_and(|median| has_equal_status(median, recipient)) {
                 destinations.push(endpoint);
             } else {
                 self.service.reconciler.queue_status((endpoint, recipient.peer), name, false);
             }
         }
-        if let Some(status) = common_status {
-            self.multicast_to_group(
-                name,
-                destinations.into_iter().collect(),
-                &Broadcast::Status(status.into(), size_class),
-            );
+        if !destinations.is_empty() {
+            let status = Broadcast::Status(self.create_status(name, Some(group), median).into(), size_class);
+            self.multicast_to_group(name, destinations.into_iter().collect(), &status);
         }
     }
 
-    /// Must follow [`Self::handle_recipient_change`] for the deletion of a message or a purge.
+    /// Must follow [`Self::announce_deletion`], and [`Self::handle_recipient_change`] for a purge.
     pub(in crate::service) fn require_notice_confirmations(&mut self, name: &GroupName) {
         if let Some(watch) = self.service.reconciler.watches.groups.get_mut(name) {
             watch.notice_index = Some(self.log.get_last_index());

@@ -43,7 +43,7 @@ pub(super) fn deserialize_details<'de, D: Deserializer<'de>>(
 }
 
 impl Recipient {
-    pub(super) fn get_purged_ranges(&self) -> &[SequenceRange] {
+    pub fn get_purged_ranges(&self) -> &[SequenceRange] {
         self.gap_details.as_ref().map_or(&[], |details| &details.purged_ranges)
     }
 
