@@ -11,7 +11,7 @@ const MAX_CHUNK_LENGTH: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 2
 pub(crate) trait Keyed {
     type Key: Ord + Copy;
     /// What a reader can cache per chunk.
-    type Summary: Clone;
+    type Summary: Clone + Default;
 
     fn get_key(&self) -> Self::Key;
 }
@@ -24,8 +24,8 @@ pub(crate) struct Chunk<T: Keyed> {
 }
 
 impl<T: Keyed> Chunk<T> {
-    pub fn get_or_create_summary(&self, create_summary: impl FnOnce(&[T]) -> T::Summary) -> &T::Summary {
-        self.summary.get_or_init(|| create_summary(&self.items).into())
+    pub fn get_summary(&self) -> &T::Summary {
+        self.summary.get_or_init(Box::default)
     }
 }
 

@@ -374,6 +374,22 @@ proptest! {
     }
 
     #[test]
+    fn cached_ranges_agree_with_the_recipients(steps in generate_steps()) {
+        listcast_wire::ThresholdKind::set_lowered(&[listcast_wire::ThresholdKind::Scan]);
+        let (storage, mut state) = (&mut MemoryStorage::new(), ShardState::new(ShardId::ROOT));
+        for (index, step) in (2..).step_by(2).zip(steps) {
+            let entry = create_entry(&state, storage, index, step);
+            // A primary restores a peer before it joins.
+            if let Entry::Call(CallEntry { effect: Some(Effect::Create { .. } | Effect::Join(_)), caller, .. }) = entry {
+                let recipients = read_archived(&state, storage, caller);
+                state.apply_entry(storage, index - 1, Entry::Restore(recipients));
+            }
+            state.apply_entry(storage, index, entry);
+            state.groups.iter_mut().for_each(|(_, group)| group.assert_owed_ranges_are_exact());
+        }
+    }
+
+    #[test]
     fn extreme_integer_in_a_record_or_an_entry_causes_no_panic(
         steps in generate_steps(),
         offsets in prop::collection::vec(any::<prop::sample::Index>(), 200),

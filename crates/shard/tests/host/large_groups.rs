@@ -4,7 +4,9 @@ use crate::harness::{CALLER, DAY, Harness, LARGE_GROUP_PEERS, OFFLINE_PEER, crea
 use crate::operations::{CALLER_ID, SECOND, create_absent_peer, create_ack, create_text_send};
 use listcast_group::delivery::Broadcast;
 use listcast_group::protocol::{ToMember, ToShard};
-use listcast_group::{CreateOptions, GroupSettings, GroupUpdate, MAX_DELETED_MESSAGES, Operation, SendOptions};
+use listcast_group::{
+    CreateOptions, ErrorCode, GroupSettings, GroupUpdate, MAX_DELETED_MESSAGES, Operation, SendOptions,
+};
 use listcast_shard::ShardOutput;
 use listcast_wire::{PeerId, decode};
 use rustix::time::{ClockId, clock_gettime};
@@ -232,6 +234,60 @@ fn sends_at_max_bytes_share_one_scan_of_the_former_members() {
         let max_bytes = Some(Some(harness.describe_group("chat").retained_bytes));
         harness.call_group("chat", Operation::Update(GroupUpdate { max_bytes, ..GroupUpdate::default() })).unwrap();
         measure_cpu_time(|| (0..2000).for_each(|_| _ = harness.send_text("chat", "x")))
+    });
+}
+
+/// Limits `chat` to the bytes that it retains.
+fn set_max_bytes(harness: &mut Harness, history_ms: u64) {
+    let max_bytes = Some(Some(harness.describe_group("chat").retained_bytes));
+    let update = GroupUpdate { max_bytes, history_ms: Some(history_ms), ..GroupUpdate::default() };
+    harness.call_group("chat", Operation::Update(update)).unwrap();
+}
+
+fn assert_send_is_refused(harness: &mut Harness) {
+    assert_eq!(harness.call_group("chat", create_text_send("x", SendOptions::default())), Err(ErrorCode::StorageFull));
+}
+
+#[test]
+fn refused_send_visits_no_member() {
+    assert_time_is_independent(100_000, |member_count| {
+        let mut harness = create_group_with_offline_members(member_count);
+        set_max_bytes(&mut harness, 3_600_000);
+        measure_cpu_time(|| (0..1000).for_each(|_| assert_send_is_refused(&mut harness)))
+    });
+}
+
+#[test]
+fn refused_send_visits_no_range_of_a_former_member() {
+    assert_time_is_independent(30_000, |former_count| {
+        let mut harness = Harness::new(DAY);
+        harness.create_group("chat", &[], GroupSettings::default());
+        for peer in (0..former_count).map(create_absent_peer).map(Some) {
+            for operation in [Operation::Join { peer }, Operation::Leave { peer }] {
+                harness.call_group("chat", operation).unwrap();
+                harness.send_text("chat", "x");
+            }
+        }
+        harness.advance_time(20 * SECOND);
+        set_max_bytes(&mut harness, 3_600_000);
+        measure_cpu_time(|| (0..1000).for_each(|_| assert_send_is_refused(&mut harness)))
+    });
+}
+
+#[test]
+fn send_after_an_ack_at_max_bytes_visits_no_unchanged_member() {
+    assert_time_is_independent(50_000, |member_count| {
+        let mut harness = Harness::new(DAY);
+        let members = Vec::from_iter((0..member_count).map(create_absent_peer).chain([CALLER_ID]));
+        harness.create_group("chat", &members, GroupSettings::default());
+        (0..1000).for_each(|_| _ = harness.send_text("chat", "x"));
+        set_max_bytes(&mut harness, 0);
+        measure_cpu_time(|| {
+            for sequence in 1..=1000 {
+                harness.call_group("chat", create_ack(sequence)).unwrap();
+                assert_send_is_refused(&mut harness);
+            }
+        })
     });
 }
 

@@ -123,13 +123,36 @@ impl Group {
         }
     }
 
+    /// Returns the ranges of the history that nobody is owed. It visits the recipients only if the last trim is outdated.
+    fn list_history_ranges(&self) -> Vec<SequenceRange> {
+        match &self.get_extras().unowed_ranges {
+            _ if self.get_history_start().is_none() => Vec::new(),
+            Some(ranges) if !self.needs_trim() => {
+                merge_ranges(ranges.iter().map(|next| (next.first, next.last))).collect()
+            }
+            _ => self.iter_unowed_ranges(&self.compute_owed_ranges().0).collect(),
+        }
+    }
+
+    /// Asserts that the results of the last trim and the summaries of the chunks agree with the recipients.
+    #[cfg(test)]
+    pub(in crate::state) fn assert_owed_ranges_are_exact(&self) {
+        let owed = self.compute_owed_ranges().0;
+        let ranges = self.iter_recipients().flat_map(|next| next.iter_owed_ranges(0, Sequence::MAX));
+        let ranges = ranges.chain(self.iter_held_ranges()).chain([(Sequence::MAX, Sequence::MAX)]);
+        assert_eq!(owed[..], merge_ranges(ranges.sorted()).collect_vec());
+        let list_parts = |ranges: Vec<SequenceRange>| {
+            ranges.into_iter().flat_map(|range| self.backlog.iter_part_ranges(range)).collect_vec()
+        };
+        assert_eq!(list_parts(self.list_history_ranges()), list_parts(self.iter_unowed_ranges(&owed).collect()));
+    }
+
     /// Returns the parts of the history that nobody is owed, oldest first, each with its size. With `replaced`, they are those
     /// after a send that replaces this message.
     pub fn iter_releasable_history(&self, replaced: Option<Sequence>) -> impl Iterator<Item = (SequenceRange, u64)> {
-        let owed = self.get_history_start().map(|_| self.compute_owed_ranges().0).unwrap_or_default();
         let replaced_value =
             replaced.filter(|&sequence| !self.is_compact && self.backlog.find_span(sequence).is_some());
-        self.iter_unowed_ranges(&owed).collect_vec().into_iter().flat_map(move |range| {
+        self.list_history_ranges().into_iter().flat_map(move |range| {
             let parts = self.backlog.iter_parts(range).filter(|part| part.byte_count > 0);
             let keyed = self.get_compaction().into_iter().flat_map(move |compaction| {
                 let sequences = compaction.iter_transient(range).filter(move |&sequence| Some(sequence) != replaced);

@@ -1,8 +1,9 @@
 //! Adds, finds and drops a group's messages.
 
-use super::Group;
 use super::backlog::{SequenceRange, contains_sequence};
+use super::{Group, Recipient};
 use crate::state::Header;
+use crate::state::sorted_set::SortedSet;
 use itertools::Itertools;
 use listcast_group::headers::strip_headers;
 use listcast_group::protocol::Message;
@@ -45,6 +46,44 @@ pub(super) fn iter_complement(ranges: &[SequenceRange]) -> impl Iterator<Item = 
 fn compute_union(mut ranges: SequenceRanges) -> SequenceRanges {
     ranges.sort_unstable();
     merge_ranges(ranges.into_iter().filter(|(first, last)| first <= last)).collect()
+}
+
+/// What some recipients are owed.
+#[derive(Clone)]
+pub(super) struct OwedRanges {
+    /// The first sequence that a current membership is owed, or `Sequence::MAX`.
+    first_open: Sequence,
+    /// The ranges of ended memberships.
+    ended: SequenceRanges,
+}
+
+impl OwedRanges {
+    fn from_recipients(recipients: &[Recipient]) -> Self {
+        let mut owed = Self { first_open: Sequence::MAX, ended: SequenceRanges::new() };
+        owed.add_recipients(recipients);
+        Self { ended: compute_union(owed.ended), ..owed }
+    }
+
+    fn add_recipients(&mut self, recipients: &[Recipient]) {
+        for range in recipients.iter().flat_map(|next| next.iter_owed_ranges(0, Sequence::MAX)) {
+            match range {
+                (first, Sequence::MAX) => self.first_open = self.first_open.min(first),
+                _ => self.ended.push(range),
+            }
+        }
+    }
+
+    /// Visits only the recipients of changed chunks. A set of one chunk caches nothing, which keeps small groups small.
+    fn add_set(&mut self, recipients: &SortedSet<Recipient>) {
+        if let [chunk] = recipients.get_chunks() {
+            return self.add_recipients(chunk);
+        }
+        for chunk in recipients.get_chunks() {
+            let owed = chunk.get_summary().owed_ranges.get_or_init(|| Self::from_recipients(chunk));
+            self.first_open = self.first_open.min(owed.first_open);
+            self.ended.extend_from_slice(&owed.ended);
+        }
+    }
 }
 
 impl Group {
@@ -201,13 +240,10 @@ impl Group {
     /// Returns the ranges that the recipients in memory and in the archive are owed, and the part of them that retains
     /// replaced values, because it belongs to ended memberships or filters.
     pub(super) fn compute_owed_ranges(&self) -> (SequenceRanges, SequenceRanges) {
-        let (mut first_open, mut ended) = (Sequence::MAX, SequenceRanges::from_iter(self.iter_held_ended_ranges()));
-        for range in self.iter_recipients().flat_map(|next| next.iter_owed_ranges(0, Sequence::MAX)) {
-            match range {
-                (first, Sequence::MAX) => first_open = first_open.min(first),
-                _ => ended.push(range),
-            }
-        }
+        let mut owed = OwedRanges { first_open: Sequence::MAX, ended: self.iter_held_ended_ranges().collect() };
+        owed.add_set(&self.members);
+        owed.add_set(&self.get_extras().former_members);
+        let OwedRanges { first_open, mut ended } = owed;
         ended.extend(self.iter_ended_filter_ranges().map(|(_, range)| range));
         if let Some((last_sequence, _)) = self.get_extras().deferred_deletion {
             ended.extend(self.iter_held_ranges().map(|(first, last)| (first, last.min(last_sequence))));

@@ -11,7 +11,7 @@ type ReceiptCounts = [i32; 2];
 
 /// The sequences at which the counts of some recipients change, in ascending order, each with the counts from there on.
 #[derive(Clone)]
-pub(crate) struct ReceiptSteps(Box<[(Sequence, ReceiptCounts)]>);
+pub(super) struct ReceiptSteps(Box<[(Sequence, ReceiptCounts)]>);
 
 fn add_counts(first: ReceiptCounts, second: ReceiptCounts) -> ReceiptCounts {
     [first[0] + second[0], first[1] + second[1]]
@@ -36,7 +36,7 @@ fn create_steps(recipients: &[Recipient]) -> ReceiptSteps {
 }
 
 fn count_chunk_receipts(chunk: &Chunk<Recipient>, sequence: Sequence) -> ReceiptCounts {
-    let ReceiptSteps(steps) = chunk.get_or_create_summary(create_steps);
+    let ReceiptSteps(steps) = chunk.get_summary().receipt_steps.get_or_init(|| create_steps(chunk));
     steps[..steps.partition_point(|&(first, _)| first <= sequence)].last().map_or([0; 2], |&(_, counts)| counts)
 }
 

@@ -1,6 +1,8 @@
 //! What one peer is owed in one group.
 
 use super::gaps::GapDetails;
+use super::messages::OwedRanges;
+use super::receipts::ReceiptSteps;
 use crate::state::entry::{ClockMillis, MAX_COUNTER};
 use crate::state::sorted_set::Keyed;
 use listcast_directory::Directory;
@@ -8,6 +10,7 @@ use listcast_group::protocol::{Interval, Intervals};
 use listcast_group::{MAX_UNCONFIRMED_MEMBERSHIPS, Position, Sequence};
 use listcast_wire::{Endpoint, PeerId, PeerIndex};
 use serde::{Deserialize, Serialize};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// The index that a peer had at the last lookup. It is atomic only because a static value contains its type.
@@ -47,9 +50,16 @@ fn has_sequence_after(interval: &Interval, after: Sequence) -> bool {
     interval.get_overlap(after, Sequence::MAX).is_some()
 }
 
+/// What is cached per chunk of recipients. Each field is computed at its first use.
+#[derive(Clone, Default)]
+pub(crate) struct RecipientSummary {
+    pub(super) receipt_steps: OnceLock<ReceiptSteps>,
+    pub(super) owed_ranges: OnceLock<OwedRanges>,
+}
+
 impl Keyed for Recipient {
     type Key = u128;
-    type Summary = super::receipts::ReceiptSteps;
+    type Summary = RecipientSummary;
 
     fn get_key(&self) -> u128 {
         get_sort_key(self.peer)
