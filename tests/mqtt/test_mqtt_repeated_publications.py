@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness import require
 from harness.mqtt import add_edge
 from harness.raw_mqtt import PacketType, RawClient, encode_publish
 
@@ -43,12 +42,27 @@ def test_repetition_of_a_refused_publication_follows_no_later_one(edge):
     assert send_publications(client, packets[0]) == [0]
 
 
-@pytest.mark.known_issue(1574)
-def test_repetition_after_a_namespace_change_is_not_saved_again(edge):
-    groups, packet = ["room", "room%2F42"], encode_publish("room/42/orders", "order", 2)
+@pytest.mark.parametrize("change", ["create", "delete"])
+def test_repetition_after_a_namespace_change_is_saved_once(edge, change):
+    """Only the first publication has had an attempt before the change."""
+    groups = ["room", "room%2F42"] if change == "create" else ["room%2F42", "room"]
+    packets = [encode_publish("room/42/orders", str(index), 2, index) for index in (1, 2)]
+    if change == "delete":
+        edge.run_command("namespace", "create", "room/")
     for group in groups:
         edge.create_group(group, [edge])
-    require(send_publications(RawClient(edge, "phone"), packet) == [0], "the first attempt was refused")
+    assert send_publications(RawClient(edge, "phone"), packets[0]) == [0]
+    edge.run_command("namespace", change, "room/")
+    assert send_publications(RawClient(edge, "phone"), *packets, is_duplicate=True) == [0, 0]
+    assert [list(edge.read_retained_messages([group]).values()) for group in groups] == [[b"1"], [b"2"]]
+
+
+def test_repetition_of_an_unsaved_publication_follows_a_namespace_change(edge):
+    """The first attempt has found no group."""
+    packet = encode_publish("room/42/orders", "order", 2)
+    edge.create_group("room%2F42", [edge])
+    assert send_publications(RawClient(edge, "phone"), packet) == [0x10]
+    edge.create_group("room", [edge])
     edge.run_command("namespace", "create", "room/")
-    require(send_publications(RawClient(edge, "phone"), packet, is_duplicate=True) == [0], "the repetition was refused")
-    assert list(edge.read_retained_messages(groups).values()) == [b"order"]
+    assert send_publications(RawClient(edge, "phone"), packet, is_duplicate=True) == [0]
+    assert [len(edge.read_retained_messages([group])) for group in ("room", "room%2F42")] == [0, 1]

@@ -389,8 +389,12 @@ impl Connection {
             DeviceCommand::Publish(token, publication) => {
                 let target = (publication.group.clone(), publication.topic_origin);
                 let terms = (publication.is_refusal_fatal, publication.repeat_terms);
+                let first_version = publication.first_topic_version.filter(|_| context.directory.is_version_6_active());
                 let send = self.identity.check_group(&target.0).and(publication.encode(&self.identity.session, false));
                 self.publications.push_send(Some(token), target, send.map(|(_, send)| send), terms);
+                first_version
+                    .into_iter()
+                    .for_each(|next| self.publications.add_probes(context.directory.tenancy(), next));
             }
             _ if self.phase != Phase::Established => self.deferred_commands.push(command),
             DeviceCommand::DiscardWill => self.needs_will_discard = context.directory.is_version_6_active(),

@@ -140,6 +140,9 @@ pub struct Publication {
     pub idempotency_key: Option<String>,
     /// With these and a key, a refused publication is not saved at its repetition either.
     pub repeat_terms: Option<RepeatTerms>,
+    /// Present if an earlier attempt may have gone to a group that the topic has had since this topic version. The
+    /// publication then has no effect if one of those has its key. It needs `repeat_terms` and a `topic_origin`.
+    pub first_topic_version: Option<u32>,
     /// Whether a retained value creates its group, if that is absent.
     pub creates_group: bool,
     /// Whether a refusal other than `group_not_found` cancels the connection's later publications, because the device
@@ -161,6 +164,7 @@ impl Publication {
             is_retained: false,
             idempotency_key: None,
             repeat_terms: None,
+            first_topic_version: None,
             creates_group: false,
             is_refusal_fatal: false,
         }

@@ -5,7 +5,7 @@
 
 use crate::connection::Identity;
 use crate::outbox::{Caller, Outbox};
-use crate::topic::move_send;
+use crate::topic::{list_earlier_sends, move_send};
 use crate::{ConnectionId, TopicOrigin};
 use listcast_directory::{Context, Tenancy};
 use listcast_group::device::{ChainLink, DeviceAction, DeviceSend, RepeatTerms, is_transient};
@@ -33,6 +33,8 @@ struct QueuedSend {
     progress: Progress,
     is_refusal_fatal: bool,
     repeat_terms: Option<RepeatTerms>,
+    /// The other groups that may have saved an earlier attempt. Each round asks the last one, instead of sending.
+    probes: Vec<(GroupName, DeviceSend)>,
 }
 
 impl QueuedSend {
@@ -79,7 +81,17 @@ impl Publications {
         (is_refusal_fatal, repeat_terms): (bool, Option<RepeatTerms>),
     ) {
         let progress = send.map_or_else(|error| Progress::Decided(Err(error)), Progress::Sending);
-        self.sends.push_back(QueuedSend { token, group, origin, progress, is_refusal_fatal, repeat_terms });
+        let probes = Vec::new();
+        self.sends.push_back(QueuedSend { token, group, origin, progress, is_refusal_fatal, repeat_terms, probes });
+    }
+
+    /// Makes the last send search the groups that its topic has had since `topic_version` for an earlier attempt.
+    pub fn add_probes(&mut self, tenancy: &Tenancy, topic_version: u32) {
+        if let Some(queued) = self.sends.back_mut().filter(|queued| queued.repeat_terms.is_some())
+            && let (Progress::Sending(send), Some(origin)) = (&queued.progress, queued.origin)
+        {
+            queued.probes = list_earlier_sends(tenancy, (&queued.group, send), TopicOrigin { topic_version, ..origin });
+        }
     }
 
     /// Ensures that no further call starts.
@@ -117,13 +129,21 @@ impl Publications {
         let round = smallvec::SmallVec::<[_; 4]>::from_iter(round);
         (self.round_count, self.round_time) = (self.round_count + 1, context.now);
         let get_link_id = |index: usize| self.round_count * MAX_ROUND_LENGTH as u64 + index as u64;
+        // The later sends to these groups wait for a creation or a probe.
         let mut absent_groups = Vec::new();
-        for (position, &(index, QueuedSend { token, group, origin, progress, is_refusal_fatal, repeat_terms })) in
-            round.iter().enumerate()
+        for (
+            position,
+            &(index, QueuedSend { token, group, origin, progress, is_refusal_fatal, repeat_terms, probes }),
+        ) in round.iter().enumerate()
         {
             let is_in_group = |(_, other): &&(usize, &QueuedSend)| other.group == *group;
             let action = match progress {
                 _ if absent_groups.contains(&group) => continue,
+                _ if let Some((_, send)) = probes.last() => {
+                    absent_groups.push(group);
+                    let repeat_terms = repeat_terms.map(|terms| RepeatTerms { is_probe: true, ..terms });
+                    DeviceAction::Send(send.clone(), ChainLink { repeat_terms, ..ChainLink::default() })
+                }
                 Progress::Sending(send) => {
                     let previous = round[..position].iter().rfind(is_in_group).map(|&(index, _)| get_link_id(index));
                     let id = round[position + 1..].iter().find(is_in_group).map(|_| get_link_id(index));
@@ -141,6 +161,7 @@ impl Publications {
             };
             // A device repeats its own publications, but nobody else would repeat a will.
             let caller = Caller::Publication(id, self.first_number + index as u64);
+            let group = probes.last().map_or(group, |(earlier_group, _)| earlier_group);
             outbox.start_call(caller, group, identity.create_operation(action), token.is_none());
             self.in_flight_count += 1;
         }
@@ -149,7 +170,9 @@ impl Publications {
     /// Handles the result of the call for the send `number`. Returns whether that has saved it.
     pub fn handle_result(&mut self, number: u64, result: SendResult) -> bool {
         self.in_flight_count -= 1;
-        let progress = &mut self.sends[(number - self.first_number) as usize].progress;
+        let QueuedSend { progress, probes, .. } = &mut self.sends[(number - self.first_number) as usize];
+        // A probe that finds nothing is a sequence conflict too.
+        probes.pop();
         let code = result.as_ref().err().map(|error| error.code);
         *progress = match (std::mem::replace(progress, Progress::Decided(Ok(0))), code) {
             // The namespaces have changed, or the chain was broken, perhaps only by a failover. An earlier result tells.

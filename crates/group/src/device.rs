@@ -96,6 +96,8 @@ pub struct RepeatTerms {
     pub is_repetition: bool,
     /// Whether the device continues after every lasting refusal, and not only after that for an absent group.
     pub accepts_refusals: bool,
+    /// Whether it only asks for an earlier attempt. It is refused as a sequence conflict unless the group has its key.
+    pub is_probe: bool,
     /// The device may lack the answers of at most this many of its last sends, which include this one.
     pub max_unanswered_count: u16,
 }

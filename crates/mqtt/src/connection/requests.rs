@@ -259,10 +259,12 @@ impl Connection {
         self.user.count_request(now, self.grant.max_rate)?;
         let Publish { packet_id, qos, .. } = publish;
         let (mut exchange_key, mut version, mut is_repeated) = (None, 0, false);
+        let mut first_topic_version = 0;
         if let (QoS::ExactlyOnce, Some(packet_id)) = (qos, packet_id) {
             let new_key = self.next_key;
             self.next_key = new_key.wrapping_add(1);
             self.exchanges.reopen_refused_publication(packet_id, publish.dup);
+            first_topic_version = self.exchanges.record_topic_version(self.policy.tenancy.get_topic_version());
             let key = self.exchanges.open_publication(packet_id, new_key);
             if self.exchanges.is_durable() && self.exchanges.count_publications() > MAX_PUBLICATION_COUNT {
                 self.exchanges.close_publication(packet_id);
@@ -276,6 +278,7 @@ impl Connection {
         let may_differ = is_repeated && publish.dup && has_expiry;
         let repeat_terms = RepeatTerms {
             is_repetition: is_repeated || (qos == QoS::AtLeastOnce && publish.dup),
+            is_probe: false,
             accepts_refusals: self.codec.is_version_5(),
             // MQTT 3.1.1 has no Receive Maximum, and keys only at QoS 2.
             max_unanswered_count: match self.codec.is_version_5() {
@@ -293,9 +296,13 @@ impl Connection {
             Err(refusal) if is_refusal_fatal => return Err(refusal),
             Ok(_) if is_repeated && exchange_key.is_none() => self.requests.push_answered(request, true),
             Ok(publication) => {
+                // An application's key counts only within a group, so another group may have it for another message.
+                let first_topic_version =
+                    (is_repeated && publication.idempotency_key.is_none()).then_some(first_topic_version);
                 let idempotency_key = publication.idempotency_key.or(exchange_key);
                 let repeat_terms = (idempotency_key.is_some() && packet_id.is_some()).then_some(repeat_terms);
-                let publication = Publication { idempotency_key, repeat_terms, is_refusal_fatal, ..publication };
+                let publication =
+                    Publication { idempotency_key, repeat_terms, first_topic_version, is_refusal_fatal, ..publication };
                 self.requests.push_request(request, Ok(Command::Publish(publication)));
             }
             Err(refusal) => self.requests.push_request(request, Err(refusal)),

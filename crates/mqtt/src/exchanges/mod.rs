@@ -70,6 +70,9 @@ struct State {
     /// The identifiers and the keys of the last refused publications, whose PUBRECs the client may lack.
     #[n(9)]
     refused_publications: Option<Vec<(NonZeroU16, u64)>>,
+    /// No open publication has started under an earlier topic version.
+    #[cbor(n(10), default)]
+    first_topic_version: u32,
 }
 
 /// The exchanges of one connection, and its outputs that wait for a save.
@@ -234,6 +237,14 @@ impl<Output> Exchanges<Output> {
 
     pub fn count_publications(&self) -> usize {
         self.state.publications.len()
+    }
+
+    /// Must precede [`Self::open_publication`]. Returns the lowest topic version of a publication that is then open.
+    pub fn record_topic_version(&mut self, topic_version: u32) -> u32 {
+        if self.state.publications.is_empty() {
+            self.state.first_topic_version = topic_version;
+        }
+        self.state.first_topic_version
     }
 
     /// Handles a PUBLISH. Returns its idempotency key, which is `new_key` unless it is a repetition.

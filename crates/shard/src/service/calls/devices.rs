@@ -221,6 +221,12 @@ impl Server<'_> {
             }
             DeviceAction::Send(ref send, link) => {
                 self.pass_fence(key, epoch)?;
+                if link.repeat_terms.is_some_and(|terms| terms.is_probe) {
+                    return match self.find_key_verdict(device, call, &row).ok_or(SequenceConflict)? {
+                        Ok(sequence) | Err(Refusal { reason: PredecessorKey, value: sequence }) => Ok((sequence, None)),
+                        Err(refusal) => Err(refusal),
+                    };
+                }
                 let decided_links = &self.service.calls.decided_links;
                 require(link.previous.is_none_or(|id| decided_links.contains(&(device, epoch, id))), SequenceConflict)?;
                 let tenancy = self.context.directory.tenancy();
