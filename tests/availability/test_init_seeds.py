@@ -60,3 +60,15 @@ def test_init_waits_for_all_addresses_of_a_name_but_one(
     else:
         start_node_without_cluster(cluster, SEED_IPS[1])
     assert process.wait(TIMEOUT) == expected_exit_code
+
+
+def test_init_finds_a_seed_that_has_yet_to_swap_its_secrets(start_cluster):
+    cluster = start_cluster(1, init_arguments=["--replicas=1"])
+    (seed,), secret_file = cluster.nodes, cluster.directory / "swapped-secret"
+    old_secret, new_secret = cluster.secret_file.read_text(), "0123456789abcdef" * 4
+    cluster.secret_file.with_suffix(".accepted").write_text(new_secret)
+    seed.run_command("secret", "reload")
+    secret_file.write_text(new_secret)
+    secret_file.with_suffix(".accepted").write_text(old_secret)
+    exit_code, output = cluster.create_node().try_command("init", "--secret-file", secret_file, "--seed", seed.address)
+    assert exit_code == 3, output

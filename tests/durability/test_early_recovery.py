@@ -27,3 +27,33 @@ def test_recovery_that_needs_no_loss_succeeds_although_one_is_accepted(start_clu
         node.start_process()
     wait_until(lambda: node.get_field("outage", "/v1/cluster"), "the outage")
     assert [node.try_command("cluster", "recover", "--accept-data-loss")[0] for _ in range(2)] == [0, 3]
+
+
+def test_accepted_loss_is_announced_if_old_disks_need_only_trust(start_cluster):
+    """Two of three images start without a successor secret. They lack the join of a member that is stopped."""
+    cluster = start_cluster(3, 1)
+    (member,), nodes = cluster.member_nodes, cluster.storage_nodes
+    nodes[0].create_group("room", [], open=True)
+    cluster.wait_until_settled()
+    for node in nodes:
+        node.pause_process()
+    for node in nodes:
+        node.copy_data_directory()
+    for node in nodes:
+        node.resume_process()
+    member.call_route("PUT", "/v1/groups/room/members/self")
+    member.kill_process()
+    cluster.kill_nodes(nodes)
+    for node in nodes[:2]:
+        node.restore_image()
+        node.start_process()
+    wait_until(lambda: nodes[0].get_field("outage", "/v1/cluster"), "the outage")
+
+    exit_code, output = nodes[0].try_command("cluster", "recover", "--accept-data-loss")
+    assert exit_code == 0, output
+    require(nodes[0].get_field("member_count", "/v1/groups/room") == 0, "the join is not undone")
+    # The stored directory may be later than the images, which the controllers would notice.
+    for name in ("directory.log", "directory.position"):
+        (member.data_directory / name).unlink()
+    member.start()
+    assert {"type": "long_absence"} in member.receive_events(lambda events: {"type": "long_absence"} in events, 10)

@@ -119,6 +119,7 @@ fn list_refusals() -> Vec<(OperatorCommand, CommandError)> {
             }),
             CommandError::Conflict,
         ),
+        (OperatorCommand::AnnounceLoss { version: 9 }, CommandError::SenderRevoked),
         (OperatorCommand::FinishDrain, CommandError::RolesRemain),
         (OperatorCommand::LowerReplicaTarget { version: 7 }, CommandError::Conflict),
         (

@@ -303,6 +303,11 @@ pub enum OperatorCommand {
     },
     /// Replaces all of these settings or none. It needs protocol version 6.
     SetSettings(SettingsChange),
+    /// Gives every peer `long_absence`, because the trusted disks may be old copies. It needs protocol version 6.
+    AnnounceLoss {
+        /// A [`ClusterStatus::directory_version`] from before they were trusted. A later accepted loss has had the same effect.
+        version: DirectoryVersion,
+    },
 }
 
 /// The settings that an operator replaces, each as its new and its expected value.

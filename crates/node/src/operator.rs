@@ -8,7 +8,7 @@ use listcast_directory::control::{AwaitedPeer, ClusterStatus, OperatorCommand, P
 use listcast_directory::{AbsentPeerPage, Directory, Epoch, ProtocolVersion, ShardId};
 use listcast_group::{ErrorCode, GroupQuery, OperationError, Request};
 use listcast_peer::{ExportRequest, ExportResponse};
-use listcast_wire::PeerId;
+use listcast_wire::{DirectoryVersion, PeerId};
 use std::collections::BTreeMap;
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
@@ -182,12 +182,13 @@ impl Node {
     /// With it, nodes that have a successor secret start that cluster, and without such a secret the controllers lose nothing.
     /// Returns the status once every shard serves, and has its whole backlog or has given up the rest.
     pub async fn recover_cluster(&self, accepts_data_loss: bool) -> Result<ClusterStatus, OperationError> {
-        let (mut has_sent_command, mut seen_summaries) = (false, Vec::new());
+        let mut seen_summaries = Vec::new();
         let (mut last_summary, mut change_time, mut progress_time) = (None, Instant::now(), Instant::now());
         let (mut max_host_count, mut progress_timeout) = (0, PROGRESS_TIMEOUT);
         let (mut first_outages, mut start_directory, mut has_seen_outage) = (BTreeMap::new(), None, false);
         let (mut discovery_deadline, mut initial_outage_size) = (Instant::now() + REPLICA_DISCOVERY_TIME, (false, 0));
-        let mut running_peers = RunningPeers::default();
+        let (mut running_peers, mut first_command_version, mut has_trusted_disks) =
+            (RunningPeers::default(), None, false);
         loop {
             let status = self.get_cluster_status().await;
             let summary = status.as_ref().ok().map(|status| summarize_status(status, &mut max_host_count));
@@ -213,17 +214,20 @@ impl Node {
                 }
                 let is_stable = change_time.elapsed() >= get_stable_time(&status);
                 if is_stable && status.describe_recovery_waits().is_empty() {
-                    if accepts_data_loss && !has_sent_command && !self.is_successor_new().await {
+                    if accepts_data_loss && first_command_version.is_none() && !self.is_successor_new().await {
                         return Err(refuse_invalid(format!(
                             "the cluster serves, and the command has given up nothing. If its nodes were restored from \
                              a backup, {}",
                             ClusterStatus::SUCCESSOR_PROCEDURE
                         )));
                     }
+                    if let Some(version) = first_command_version.filter(|_| accepts_data_loss && has_trusted_disks) {
+                        self.announce_loss(version).await?;
+                    }
                     return Ok(status);
                 }
                 let outage_size = get_outage_size(&status);
-                if !has_sent_command {
+                if first_command_version.is_none() {
                     initial_outage_size = outage_size;
                 }
                 let create_error = |message: String| match outage_size < initial_outage_size {
@@ -282,13 +286,41 @@ impl Node {
                         }
                         first_outages.remove(&shard);
                     }
-                    has_sent_command = true;
+                    first_command_version.get_or_insert(status.directory_version);
+                    has_trusted_disks |= matches!(
+                        command,
+                        OperatorCommand::RecoverControllers { accepts_data_loss: false, .. }
+                            | OperatorCommand::TrustLogs { .. }
+                    );
                     // The next status shows whether a command is still needed.
                     drop(self.submit_command(command).await);
                 }
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Gives every peer `long_absence`, unless a loss has been accepted since the directory had `version`.
+    async fn announce_loss(&self, version: DirectoryVersion) -> Result<(), OperationError> {
+        let announce = async {
+            let is_successor_new = self.is_successor_new().await;
+            let directory = self.get_directory().await?;
+            if is_successor_new || directory.get_loss_version() > version {
+                Ok(())
+            } else if directory.is_version_6_active() {
+                self.submit_command(OperatorCommand::AnnounceLoss { version }).await
+            } else {
+                Err(refuse_invalid("that needs protocol version 6"))
+            }
+        };
+        announce.await.map_err(|error| {
+            let message = format!(
+                "the cluster serves, but no peer has been told of a loss ({}). If its nodes were restored from a backup, {}",
+                error.message,
+                ClusterStatus::SUCCESSOR_PROCEDURE
+            );
+            OperationError::unknown(error.code, message)
+        })
     }
 
     /// Returns whether the controllers' current generation has started a successor cluster, so that no restore followed.

@@ -48,8 +48,12 @@ impl Secrets {
         successor_id.filter(|_| self.accepted.as_deref().is_none_or(|secret| get_successor_id(secret) == successor_id))
     }
 
+    pub(crate) fn create_cluster_secret(&self) -> ClusterSecret {
+        ClusterSecret::from_bytes(&self.current).with_accepted(self.accepted.as_deref())
+    }
+
     pub(crate) fn apply_to_peer(&self, peer: &mut Peer) {
-        peer.set_secret(ClusterSecret::from_bytes(&self.current).with_accepted(self.accepted.as_deref()));
+        peer.set_secret(self.create_cluster_secret());
     }
 
     /// Changes to `next`, unless that would cut `peer` off from the peers that still have the present secrets. Only a

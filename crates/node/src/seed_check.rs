@@ -3,7 +3,8 @@
 use crate::NodeError;
 use crate::address::validate_seeds;
 use crate::blocking::lookup_host;
-use crate::secret::{generate_random_bytes, read_secret};
+use crate::rotation::Secrets;
+use crate::secret::generate_random_bytes;
 use bytes::Bytes;
 use listcast_transport::{ClusterSecret, Destination, Identity, Transport, TransportEvent};
 use listcast_wire::{Lane, Time};
@@ -44,7 +45,8 @@ pub async fn find_seed_in_cluster(
     if !secret_file.exists() {
         return Ok(None);
     }
-    let (secret, mut queries, mut states) = (read_secret(secret_file)?, JoinSet::new(), Vec::new());
+    let (secret, mut queries, mut states) =
+        (Secrets::read_files(secret_file)?.create_cluster_secret(), JoinSet::new(), Vec::new());
     for seed in seeds {
         let (sender, receiver) = watch::channel(SeedState { has_answer: false, silent_count: 1 });
         queries.spawn(ask_seed(seed, secret.clone(), sender));
@@ -71,14 +73,18 @@ pub async fn find_seed_in_cluster(
 }
 
 /// Repeats hellos until the addresses of `seed` have answered. Returns it if one belongs to a cluster.
-async fn ask_seed(seed: String, secret: Vec<u8>, state: watch::Sender<SeedState>) -> Result<Option<String>, NodeError> {
+async fn ask_seed(
+    seed: String,
+    secret: ClusterSecret,
+    state: watch::Sender<SeedState>,
+) -> Result<Option<String>, NodeError> {
     let mut answered_addresses = BTreeSet::new();
     loop {
         let (addresses, mut hellos) =
             (BTreeSet::from_iter(lookup_host(&seed).await.unwrap_or_default()), JoinSet::new());
         for &address in addresses.difference(&answered_addresses) {
             let identity = Identity::from_seed(generate_random_bytes()?);
-            let mut transport = Transport::new(identity, ClusterSecret::from_bytes(&secret), generate_random_bytes()?);
+            let mut transport = Transport::new(identity, secret.clone(), generate_random_bytes()?);
             // Every cluster has another ID, and refuses the handshake.
             transport.set_cluster_ids(generate_random_bytes()?, None);
             hellos.spawn(async move { (address, timeout(ANSWER_TIMEOUT, exchange_hellos(transport, address)).await) });

@@ -53,6 +53,11 @@ impl Leader {
                     self.draft.changes.push(Change::TrustLogs { version: version.min(self.draft.directory.version()) });
                     Ok(())
                 }
+                OperatorCommand::AnnounceLoss { version } => {
+                    let is_announced = self.draft.directory.get_loss_version() > version;
+                    self.draft.changes.extend((!is_announced).then_some(Change::AcceptShardLoss));
+                    Ok(())
+                }
                 OperatorCommand::RetiredRestore(..) => Err(CommandError::Conflict),
                 OperatorCommand::LowerReplicaTarget { version } => {
                     self.lower_replica_target(version);
