@@ -28,6 +28,15 @@ Six sets of disks of 40 MiB were saved after 0.5.0 had run the purges, and each 
 
 **Still open.** In two sets, a member of the configuration had no free byte, and lacked about 1 MiB of entries. Cutting the other log file gave it 112 and 208 KiB, which did not suffice, so that was removed again. Such a disk can store nothing unless it drops its state or rows, which leaves one copy of confirmed data. Its records have also grown beyond what the disk can hold twice. In three other sets, the restored members take the space that the purge frees, until they are archived again after a retention period.
 
+**Two further attempts** ran on six new sets with 1,100 purges (measured, one run each). None was kept.
+
+| Attempt | Result |
+|---|---|
+| On a full disk, archive the restored members without waiting, half a MiB of log per checkpoint | No set served. Five had a disk without a free byte, so nothing could be logged. Where the shard served after the next step, it archived about 1,000 of over 400,000 members, because the checkpoints still waited |
+| A replica without a free byte drops its copy, here by deleting its directory | Four of those five then answered, but only with `storage_full`: another disk's checkpoint of 4 to 16 MiB still did not fit. The fifth had two such disks |
+
+In the sixth set, every disk had 5 to 7 MiB free, and both backups waited to checkpoint a snapshot of 7.4 MiB. By reading, each had completed its first checkpoint before the snapshot arrived, so that was not logged. Logging it on every full disk could take the reserve of a running one.
+
 **Cost.** A snapshot to a replica that has just started on a full disk encodes the state three times, and its differences are written twice.
 
 **Tests.** `log_that_an_earlier_run_has_filled_congests_no_full_storage` in crates/storage/tests/segments/scheduler.rs, and the logged snapshot's test in crates/replication/src/snapshot/tests.rs.

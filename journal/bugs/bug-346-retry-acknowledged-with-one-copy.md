@@ -36,3 +36,10 @@ Two more fixes were worked out against the recovery code, and neither was built.
 
 So without room for a second copy, a shard must either commit nothing, which is bug 302, or ask the operator after the loss. Withholding alone would only give every member the gap, instead of some.
 The changelog has the step that makes room, and tests/upgrades/test_full_disks.py runs with and without it. Without it, the bug stays a known issue.
+
+## The attempt to copy them
+
+A build that sends those entries to a full backup with their rows, instead of a snapshot without them, was run on the disks of tests/upgrades/test_full_disks.py (measured).
+The unknown sends survived the loss of the large disk in 3 of 3 runs. But in 1 of 3 other runs the shards committed nothing again, and none of 16,036 saved messages was delivered: that is bug 302. It was not kept.
+
+Copying them only if they fit needs the backup's real free space, which its report lacks, and a division of it among all shards' primaries. A log that has taken the space cannot give it back. That would still leave the disks on which they do not fit.

@@ -20,6 +20,8 @@ const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Each such replacement quadruples the timeout, this many times at most. If every candidate is slow, as on overloaded
 /// machines, each would otherwise be replaced before its snapshot is durable.
 const MAX_REPLACEMENT_BACKOFF_COUNT: u32 = 2;
+/// The timeout is at least this many local syncs, because an entry waits for up to two on a disk that is just as slow.
+const REPLACEMENT_SYNC_COUNT: u32 = 3;
 const SLOW_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A member stops being one when its drain ends.
@@ -288,6 +290,7 @@ impl Primary {
         let is_stalled = |follower: &&Follower| {
             // A learner that has part of a snapshot is probably writing a checkpoint, and a substitute would start over.
             let timeout = REPLACEMENT_TIMEOUT * 4u32.pow(self.replacement_count.max(follower.is_installing().into()));
+            let timeout = timeout.max(REPLACEMENT_SYNC_COUNT * self.get_local_latency(environment.context.now));
             follower.is_full() || (follower.is_stalled && follower.get_waiting_time(environment.context.now) >= timeout)
         };
         if let Some(follower) = target.iter().filter_map(|&endpoint| self.find_follower(endpoint)).find(is_stalled) {
