@@ -32,7 +32,7 @@ Six sets of disks of 40 MiB were saved after 0.5.0 had run the purges, and each 
 
 | Attempt | Result |
 |---|---|
-| On a full disk, archive the restored members without waiting, half a MiB of log per checkpoint | No set served. Five had a disk without a free byte, so nothing could be logged. Where the shard served after the next step, it archived about 1,000 of over 400,000 members, because the checkpoints still waited |
+| On a full disk, archive the restored members without waiting, half a MiB of log per checkpoint | No set served. Five had a disk without a free byte, so nothing could be logged. Where the shard served after the next step, it archived about 1,000 of over 400,000 members in 70 s, while checkpoints still waited |
 | A replica without a free byte drops its copy, here by deleting its directory | Four of those five then answered, but only with `storage_full`: another disk's checkpoint of 4 to 16 MiB still did not fit. The fifth had two such disks |
 
 In the sixth set, every disk had 5 to 7 MiB free, and both backups waited to checkpoint a snapshot of 7.4 MiB. By reading, each had completed its first checkpoint before the snapshot arrived, so that was not logged. Logging it on every full disk could take the reserve of a running one.
