@@ -15,6 +15,8 @@ use std::time::Duration;
 pub const MIN_RELAYED_PEER_COUNT: Threshold<usize> = Threshold::new(ThresholdKind::Cluster, 32, 5);
 /// The time for which a relay collects reports.
 pub const REPORT_MERGE_DELAY: Duration = Duration::from_millis(250);
+/// A client library holds an ack back for up to 500 ms by default, so an application may be less idle than its node reports.
+pub const ACK_DELAY_MILLIS: u64 = 600;
 /// The length limit of [`Fetch::missing_ranges`].
 pub const MAX_MISSING_RANGE_COUNT: usize = 16;
 

@@ -61,3 +61,23 @@ fn release_keeps_the_progress_of_a_shared_subscriber() {
         next
     });
 }
+
+#[test]
+fn delay_of_acks_does_not_postpone_the_expiry_of_a_message_that_each_subscription_passes() {
+    let mut node = Node::start();
+    let members = [node.peer.peer_id()];
+    node.call_ok(json!({"op": "create", "group": "ignored", "members": members, "retention_ms": RETENTION_S * 1000}));
+    node.call_ok(create_send("ignored"));
+    node.create_group("live", 0);
+    let start_time = node.now;
+    while node.now - start_time < SECOND * RETENTION_S * 3 / 2 {
+        let worker = node.connect();
+        node.call(&worker, json!({"op": "subscribe", "takeover": true}));
+        node.run_for(SECOND / 10);
+        let sequence = node.call_ok(create_send("live"))["sequence"].as_u64().unwrap();
+        node.run_for(SECOND / 2);
+        worker.write_command(create_ack("live", sequence));
+        node.run_step();
+    }
+    assert_eq!(node.call_ok(json!({"op": "show", "group": "ignored"}))["retained_message_count"], 0);
+}

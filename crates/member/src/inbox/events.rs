@@ -151,6 +151,9 @@ impl Inbox {
             self.buffers.request_reads(key, first);
         }
         let has_delivered = membership.delivered != old_position;
+        if has_delivered && !was_ignored && membership.is_awaiting_ack && membership.progress_time < context.now {
+            self.read_progress.redelivery_times.insert(key, context.now);
+        }
         self.update_wait(context.now, key, has_delivered);
         if let Some(ack_time) = self.backpressure.ack_time.filter(|_| has_delivered && !was_ignored) {
             // A repeated delivery keeps the progress that the group has made while it waited for its turn.

@@ -4,9 +4,11 @@
 use super::Inbox;
 use super::membership::Membership;
 use super::table::{Key, MembershipTable};
+use listcast_group::delivery::ACK_DELAY_MILLIS;
 use listcast_group::{EventSink, GroupName, Sequence, SubscriberId};
 use listcast_wire::Time;
 use rustc_hash::FxHashMap;
+use std::time::Duration;
 
 #[derive(Clone, Copy, Default)]
 struct ReadPosition {
@@ -24,6 +26,8 @@ pub(super) struct ReadProgress {
     new_positions: Vec<(Key, ReadPosition)>,
     /// For each partly acknowledged group, a sequence, and a time before which no later message was delivered.
     checkpoints: FxHashMap<Key, (Sequence, Time)>,
+    /// When the first unacknowledged message of a rewound group was delivered again.
+    pub redelivery_times: FxHashMap<Key, Time>,
 }
 
 impl ReadProgress {
@@ -71,9 +75,15 @@ impl ReadProgress {
         })
     }
 
-    fn keep_progress(&self, holder: SubscriberId, membership: &mut Membership) {
+    /// The estimate includes the time for which a library holds an ack back. That must not add up over the rewinds of a
+    /// message that each holder has passed.
+    fn keep_progress(&mut self, holder: SubscriberId, key: Key, membership: &mut Membership) {
+        let delivery_time = self.redelivery_times.remove(&key).unwrap_or_default().max(membership.progress_time);
         if membership.acknowledged.sequence < membership.delivered.sequence {
-            membership.progress_time = self.estimate_read_time(Some(holder), membership);
+            let has_passed = self.positions.get(&Some(holder)).is_some_and(|next| delivery_time < next.delivery_time);
+            let ack_delay = Duration::from_millis(if has_passed { ACK_DELAY_MILLIS } else { 0 });
+            let wait = self.estimate_read_time(Some(holder), membership) - membership.progress_time;
+            membership.progress_time = membership.progress_time + wait.saturating_sub(ack_delay);
         }
     }
 }
@@ -81,13 +91,13 @@ impl ReadProgress {
 impl Inbox {
     pub fn keep_group_progress(&mut self, holder: SubscriberId, group: &GroupName) {
         if let Some(key) = self.table.find_key(group.as_str()) {
-            self.read_progress.keep_progress(holder, &mut self.table.entries[key]);
+            self.read_progress.keep_progress(holder, key, &mut self.table.entries[key]);
         }
     }
 
     pub fn keep_prefix_progress(&mut self, holder: SubscriberId, prefix: &str) {
         let memberships = self.table.entries.iter_mut().filter(|(_, next)| next.name.as_str().starts_with(prefix));
-        memberships.for_each(|(_, membership)| self.read_progress.keep_progress(holder, membership));
+        memberships.for_each(|(key, membership)| self.read_progress.keep_progress(holder, key, membership));
         self.read_progress.positions.remove(&Some(holder));
     }
 }

@@ -7,10 +7,12 @@ use super::turn_queue::Process;
 use crate::service::Server;
 use crate::state::Header;
 use crate::state::entry::Entry;
-use crate::state::group::{ACK_DELAY_MILLIS, Group, Recipient, get_tick_millis};
+use crate::state::group::{Group, Recipient, get_tick_millis};
 use crate::state::hash_ordered_map::{END_PREFIX, HashOrderedMap, HashPrefix, get_hash_prefix};
 use listcast_directory::Context;
-use listcast_group::delivery::{MIN_RELAYED_PEER_COUNT, REPORT_MERGE_DELAY, Report, SizeClass, get_report_period};
+use listcast_group::delivery::{
+    ACK_DELAY_MILLIS, MIN_RELAYED_PEER_COUNT, REPORT_MERGE_DELAY, Report, SizeClass, get_report_period,
+};
 use listcast_group::{GroupName, Position, Sequence, get_head_position};
 use listcast_wire::{Backoff, Endpoint, Incarnation, PeerId, Time, TimerBatches, prefetch_value};
 use rustc_hash::{FxHashMap, FxHashSet};

@@ -2,11 +2,9 @@
 
 use super::{Group, Recipient};
 use crate::state::entry::ClockMillis;
+use listcast_group::delivery::ACK_DELAY_MILLIS;
 use listcast_wire::{Incarnation, PeerId};
 use minicbor::{Decode, Encode};
-
-/// A client library holds an ack back for up to 500 ms by default, so an application may be less idle than its node reports.
-pub(crate) const ACK_DELAY_MILLIS: u64 = 600;
 
 /// The idle times since a recipient's last progress or expiry.
 #[derive(Clone, Copy, Default, Encode, Decode)]

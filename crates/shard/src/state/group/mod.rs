@@ -32,7 +32,6 @@ mod tests;
 pub(crate) use admins::Admins;
 pub(crate) use archive_view::{ArchiveView, MAX_BACKLOG_HOLDER_COUNT, MAX_VIEW_LENGTH};
 pub(crate) use expiry::{CLOCK_PRECISION_MILLIS, get_tick_millis};
-pub(crate) use idleness::ACK_DELAY_MILLIS;
 pub(crate) use key_leases::estimate_removal_bytes;
 pub(crate) use keys::{KEY_ROW_BYTES, KeyOrigin};
 pub(crate) use messages::{StoredMessage, get_retained_size};
