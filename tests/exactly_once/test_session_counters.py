@@ -1,5 +1,6 @@
 """Another request under a used session counter never gets the first one's answer, and takes effect at most once."""
 
+import os
 import signal
 
 import pytest
@@ -66,3 +67,13 @@ def test_reused_counter_is_refused_for_another_shard_after_orderly_restart_of_it
 @pytest.mark.known_issue(522)
 def test_reused_counter_is_refused_for_another_shard_after_crash_of_its_node(start_cluster):
     assert_reused_counters_are_refused(start_cluster, [signal.SIGKILL])
+
+
+def test_stop_succeeds_although_the_write_of_the_counters_hangs(start_cluster):
+    (node,) = start_cluster(1, 1, init_arguments=["--replicas=1"]).member_nodes
+    stream = Stream(node)
+    tag = {"id": stream.require_result("session")["session"], "counter": 1, "floor": 1, "retry": False}
+    stream.require_result("create", group="room", session=tag)
+    # Opening a FIFO without a reader blocks.
+    os.mkfifo(node.data_directory / "session.counters")
+    assert node.stop_process() == 0

@@ -33,6 +33,8 @@ const STORAGE_RESTART_DELAY: Duration = Duration::from_millis(500);
 
 /// The time that clients have to read their last results after the node has stopped.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A correct client never needs the session counters, so a disk that hangs must not make the stop fail.
+const COUNTERS_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One incarnation of the peer, with its two stores.
 pub(crate) struct PeerInstance {
@@ -206,14 +208,14 @@ impl Supervisor {
         if let Err(error) = &result {
             tracing::error!(%error, "the node has stopped");
         }
-        let record = self.dispatcher.take_handover_record();
-        let counters =
-            Some(self.dispatcher.replace_session_counters(Default::default())).filter(|next| !next.is_empty());
-        if (record.is_some() || counters.is_some()) && !self.inbox.is_abort_requested() {
+        let (counters, path) =
+            (self.dispatcher.replace_session_counters(Default::default()), self.data_directory.path.clone());
+        let counters_task = (!counters.is_empty() && !self.inbox.is_abort_requested())
+            .then(|| BlockingTask::start(move || write_session_counters(&path, &counters)));
+        if let Some(record) = self.dispatcher.take_handover_record().filter(|_| !self.inbox.is_abort_requested()) {
             let data_directory = self.data_directory.clone();
             let write_record = move || {
-                record.inspect(|record| write_handover_record(&data_directory.path, record));
-                counters.inspect(|counters| write_session_counters(&data_directory.path, counters));
+                write_handover_record(&data_directory.path, &record);
                 Ok(())
             };
             drop(run_blocking(write_record).await);
@@ -221,6 +223,13 @@ impl Supervisor {
         let deadline = self.poller.get_time() + CLOSE_TIMEOUT;
         while !self.write_last_output() && self.poller.get_time() < deadline {
             tokio::time::sleep(CLOSE_TIMEOUT / 50).await;
+        }
+        if let Some(task) = counters_task
+            && tokio::time::timeout(COUNTERS_WRITE_TIMEOUT, task.join()).await.is_err()
+        {
+            tracing::warn!(
+                "stopping without the session counters, whose write has taken over {COUNTERS_WRITE_TIMEOUT:?}"
+            );
         }
         let lifecycle = self.lifecycle.clone();
         drop((inbox_guard, self));
