@@ -46,6 +46,9 @@ The random workload of edge-only devices is gone. Their checker still judges the
 [1556](bugs/bug-1556-publication-at-a-paused-edge-follows-a-later-one.md) can save a publication at QoS 2 twice, and erase a session without filters. Only 1556 still has an exception in the checker. It applies if the next connection starts within 10 ms and the claim's transit time after the close.
 Clients neither pipeline nor block their acks before protocol version 6, which those fixes need.
 
+After the fixes of 1565 and 1570 to 1574, the seeds 20000 to 20199 passed without those exceptions, and with retained wills. Of the earlier batch from 11000, the seed 11085 fails without a loss:
+a client with a Receive Maximum of 1 has got 1,935 deliveries in order, and is still being served when the time for convergence ends.
+
 ## Mutants
 
 Each of the 35 mutants named `mqtt-15…` undoes one fix, and each is caught. The numbers are the seeds of `run --mqtt` that it took, on the code of their day.

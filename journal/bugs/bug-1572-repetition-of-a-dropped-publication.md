@@ -16,3 +16,5 @@
 | A row for the key, without a group | Rows of keys live by their group's record, so each absent name would need one |
 | Record the drop in the session | A later publication would have to wait for that commit, and QoS 1 has no state there |
 | Refuse a send that is older than the last saved one | The keys of applications have no order, and each saved send would change the fence |
+
+In three alternating runs of 10,000 publications at QoS 2 on a loaded machine, a dropped one took 43 to 78 µs of the nodes' CPU time before and 49 to 68 after, and a retained one 64 to 82 and 66 to 90. The noise exceeds the differences.

@@ -217,6 +217,7 @@ def test_group_is_deleted_with_its_expired_value(edge):
 
 
 def test_only_expired_values_are_removed_after_a_restart(edge):
+    edge.create_group("sensor", [edge])
     sensor = MqttClient(edge, "sensor")
     for subject, expiry_s in [("expired", 3), ("replaced", 2), ("unexpired", 600)]:
         assert sensor.publish(f"sensor/{subject}", "1", retain=True, MessageExpiryInterval=expiry_s) == 0
