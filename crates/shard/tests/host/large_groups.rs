@@ -3,12 +3,12 @@
 use crate::harness::{CALLER, DAY, Harness, LARGE_GROUP_PEERS, OFFLINE_PEER, create_send};
 use crate::operations::{CALLER_ID, SECOND, create_absent_peer, create_ack, create_text_send};
 use listcast_group::delivery::Broadcast;
-use listcast_group::protocol::{ToMember, ToShard};
+use listcast_group::protocol::{Call, ToMember, ToShard};
 use listcast_group::{
     CreateOptions, ErrorCode, GroupSettings, GroupUpdate, MAX_DELETED_MESSAGES, Operation, SendOptions,
 };
 use listcast_shard::ShardOutput;
-use listcast_wire::{PeerId, decode};
+use listcast_wire::{PeerId, PeerIndex, decode};
 use rustix::time::{ClockId, clock_gettime};
 use std::time::Duration;
 
@@ -117,6 +117,9 @@ fn deletion_visits_no_offline_member() {
 #[test]
 fn deletion_in_a_large_group_notifies_each_live_recipient_at_once() {
     let mut harness = Harness::create_large_group();
+    for peer in (0..1000).map(create_absent_peer).map(Some) {
+        harness.run_call(Operation::Join { peer }, None).unwrap();
+    }
     let mut expected = Vec::from_iter([CALLER].into_iter().chain(LARGE_GROUP_PEERS).map(u32::from));
     let change_membership = |harness: &mut Harness, number, is_member| {
         let peer = Some(PeerId([number; 16]));
@@ -152,6 +155,40 @@ fn deletion_in_a_large_group_notifies_each_live_recipient_at_once() {
         notified.sort_unstable();
         assert_eq!(notified, expected, "sequence is {sequence}");
     }
+}
+
+fn list_reply_destinations(harness: &Harness) -> Vec<PeerIndex> {
+    let fan_outs = harness.outputs.iter().filter_map(|output| match output {
+        ShardOutput::ToMember { message: ToMember::Reply { fan_out, .. }, .. } => fan_out.as_ref(),
+        _ => None,
+    });
+    fan_outs.flat_map(|fan_out| fan_out.destinations.indexes()).copied().collect()
+}
+
+#[test]
+fn retransmitted_send_visits_no_offline_member() {
+    assert_time_is_independent(50_000, |member_count| {
+        let mut harness = create_group_with_offline_members(member_count);
+        harness.admit_peer(10);
+        harness.call_group("chat", Operation::Join { peer: Some(PeerId([10; 16])) }).unwrap();
+        let call = harness.create_call("chat", create_text_send("x", SendOptions::default()));
+        harness.send_message(ToShard::Call(call.clone()));
+        // Only the former member is owed the message.
+        harness.admit_peer(11);
+        for operation in
+            [Operation::Leave { peer: Some(PeerId([10; 16])) }, Operation::Join { peer: Some(PeerId([11; 16])) }]
+        {
+            let later_call = Call { floor: call.counter, ..harness.create_call("chat", operation) };
+            harness.send_message(ToShard::Call(later_call));
+        }
+        let mut repeat_send = || {
+            harness.outputs.clear();
+            harness.send_message(ToShard::Call(call.clone()));
+            assert_eq!(list_reply_destinations(&harness), [harness.directory.find_index(&PeerId([10; 16])).unwrap()]);
+        };
+        repeat_send();
+        measure_cpu_time(|| (0..1000).for_each(|_| repeat_send()))
+    });
 }
 
 #[test]

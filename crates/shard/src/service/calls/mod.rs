@@ -320,7 +320,7 @@ impl Server<'_> {
 
     /// Returns the fan-out for a retransmission of a saved send, whose sender ignores every answer but the first. A
     /// retry gets none: only a digest shows that it has the saved payload, so the reconciler repairs its multicast.
-    fn find_lost_fan_out(&self, call: &Call, verdict: Verdict) -> Option<FanOut> {
+    fn find_lost_fan_out(&mut self, call: &Call, verdict: Verdict) -> Option<FanOut> {
         call.operation.as_send().filter(|send| send.idempotency_key.is_none())?;
         call.session.is_none_or(|tag| !tag.is_retry).then(|| self.repeat_fan_out(&call.group, verdict.ok()?))?
     }

@@ -2,7 +2,7 @@
 
 use super::repairs::Task;
 use super::turn_queue::Process;
-use super::watch::{Watches, get_report_timeout, get_size_class, is_behind};
+use super::watch::{Watch, get_report_timeout, get_size_class, is_behind};
 use crate::outbox::{MulticastSource, ShardOutput};
 use crate::service::Server;
 use crate::state::group::{Group, Recipient};
@@ -53,9 +53,15 @@ impl Destinations {
     }
 }
 
-impl Watches {
-    fn take_destinations(&mut self, name: &GroupName) -> Option<Destinations> {
-        self.groups.get_mut(name)?.large_group.as_mut()?.cached.take()
+/// Returns the former members of `group`, and the members that [`Server::list_live_members`] has returned, or else all.
+pub(super) fn list_candidates(group: &Group, live_peers: Option<Vec<PeerId>>) -> Vec<&Recipient> {
+    let Some(peers) = live_peers else { return group.iter_recipients().collect() };
+    peers.into_iter().filter_map(|peer| group.find_member(peer)).chain(group.iter_former_members()).collect()
+}
+
+impl Watch {
+    fn take_destinations(&mut self) -> Option<Destinations> {
+        self.large_group.as_mut()?.cached.take()
     }
 }
 
@@ -142,17 +148,20 @@ impl Server<'_> {
         Destinations { listed, ..cached }
     }
 
-    /// Returns the live members of the large group `name` in peer order. It shares the cached destinations with the sends.
+    /// Returns the live members of `name` in peer order, unless a visit of all members costs no more than their lookups. It
+    /// shares the cached destinations with the sends.
     pub(super) fn list_live_members(&mut self, name: &GroupName) -> Option<Vec<PeerId>> {
         let group = self.state.groups.get(name).filter(|group| get_size_class(group).is_large())?;
-        let cached = self.service.reconciler.watches.take_destinations(name);
+        let cached = self.service.reconciler.watches.groups.get_mut(name)?.take_destinations();
         let found = self.update_destinations(name, group, cached, group.last_sequence + 1);
-        let listed = found.listed.indexes().iter().filter_map(|&index| self.context.directory.get_peer(index));
-        let peers = listed.map(|record| record.peer_id).chain(found.unlisted.iter().map(|&(_, peer)| peer));
-        let peers = peers.sorted_unstable().collect();
+        let peers = group.are_lookups_cheaper(found.listed.indexes().len() + found.unlisted.len()).then(|| {
+            let listed = found.listed.indexes().iter().filter_map(|&index| self.context.directory.get_peer(index));
+            let unlisted = found.unlisted.iter().map(|&(_, peer)| peer);
+            listed.map(|record| record.peer_id).chain(unlisted).sorted_unstable().collect()
+        });
         let large_group = self.service.reconciler.watches.groups.get_mut(name)?.large_group.get_or_insert_default();
         large_group.cached = Some(Destinations { behind_mask: BehindMask::ALL, ..found });
-        Some(peers)
+        peers
     }
 
     /// Must follow the entry of the message `sequence`. Returns what its multicast needs, unless no member is live.
@@ -165,7 +174,7 @@ impl Server<'_> {
         let (now, group) = (self.context.now, self.state.groups.get(name)?);
         let (size_class, watches) = (get_size_class(group), &mut self.service.reconciler.watches);
         watches.record_change(self.context, name, group, self.log.get_last_index());
-        let cached = size_class.is_large().then(|| watches.take_destinations(name)).flatten();
+        let cached = size_class.is_large().then(|| watches.groups.get_mut(name)?.take_destinations()).flatten();
         let found = self.update_destinations(name, group, cached, sequence);
         let reconciler = &mut self.service.reconciler;
         found.unlisted.iter().for_each(|&process| reconciler.queue_status(process, name, false));
@@ -237,10 +246,13 @@ impl Server<'_> {
 
     /// Returns what the multicast of the saved message `sequence` needs, for a sender that has repeated its call.
     /// The reconciler repairs a message that has left memory.
-    pub(in crate::service) fn repeat_fan_out(&self, name: &GroupName, sequence: Sequence) -> Option<FanOut> {
+    pub(in crate::service) fn repeat_fan_out(&mut self, name: &GroupName, sequence: Sequence) -> Option<FanOut> {
         let group = self.state.groups.get(name)?;
         let saved_at_ms = group.find_unstored(sequence).filter(|message| !message.is_deleted)?.saved_at_ms;
-        let destinations = self.list_destinations(name, group.iter_recipients(), (sequence, sequence)).listed;
+        let live_peers = self.list_live_members(name);
+        let group = &self.state.groups[name];
+        let recipients = list_candidates(group, live_peers).into_iter();
+        let destinations = self.list_destinations(name, recipients, (sequence, sequence)).listed;
         let destinations = share_relays(destinations, name, self.context.now);
         let needs_confirmation = get_size_class(group).is_large();
         // An earlier process of a destination may have delivered the message.

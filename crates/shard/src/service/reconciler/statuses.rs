@@ -1,5 +1,6 @@
 //! Sends members their statuses.
 
+use super::fan_out::list_candidates;
 use super::turn_queue::Process;
 use super::watch::is_behind;
 use super::{FRAME_COST_BYTES, GROUP_COST_BYTES, Reconciler};
@@ -118,13 +119,7 @@ impl Server<'_> {
         self.service.reconciler.watches.record_change(self.context, name, group, self.log.get_last_index());
         let size_class = get_recipient_size_class(group);
         let live_peers = self.list_live_members(name);
-        self.announce_statuses(name, size_class, |group| match live_peers {
-            Some(peers) => {
-                let members = peers.into_iter().filter_map(|peer| group.find_member(peer));
-                members.chain(group.iter_former_members()).collect()
-            }
-            None => group.iter_recipients().collect(),
-        });
+        self.announce_statuses(name, size_class, |group| list_candidates(group, live_peers));
     }
 
     /// Sends a status to each recipient from `list_recipients` that is live and behind.

@@ -4,6 +4,9 @@ use super::{Group, Recipient};
 use crate::state::Header;
 use listcast_group::Sequence;
 
+/// The search for one member takes about as long as this many steps of a scan.
+const VISITS_PER_LOOKUP: usize = 4;
+
 /// Counts the stored messages that recipients are owed, in logarithmic time each. A replaced value is not stored.
 pub(crate) struct LagCounter<'a> {
     group: &'a Group,
@@ -52,6 +55,11 @@ impl Group {
             Some((first <= last).then_some((first, last)))
         };
         ranges.scan(0, skip_counted).flatten().map(measure_range).sum()
+    }
+
+    /// Returns whether a search for each of `peer_count` peers costs less than a visit of all members in memory.
+    pub fn are_lookups_cheaper(&self, peer_count: usize) -> bool {
+        peer_count * VISITS_PER_LOOKUP < self.members.len()
     }
 
     pub fn create_lag_counter(&self) -> LagCounter<'_> {
