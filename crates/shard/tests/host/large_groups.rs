@@ -1,6 +1,6 @@
 //! An operation costs what it changes, whatever the size of its group. The tests compare the CPU times of their thread.
 
-use crate::harness::{CALLER, DAY, Harness, LARGE_GROUP_PEERS, OFFLINE_PEER, create_send};
+use crate::harness::{CALLER, DAY, HOST, Harness, LARGE_GROUP_PEERS, OFFLINE_PEER, create_send};
 use crate::operations::{CALLER_ID, SECOND, create_absent_peer, create_ack, create_text_send};
 use listcast_group::delivery::Broadcast;
 use listcast_group::protocol::{Call, ToMember, ToShard};
@@ -373,6 +373,22 @@ fn purge_of_former_members_with_adjacent_messages_takes_linear_time() {
     });
     let purge_time = measure_cpu_time(|| _ = harness.call_group("chat", Operation::Purge).unwrap());
     assert!(4 * purge_time < visit_time, "the visits took {visit_time:?}, and the purge {purge_time:?}");
+}
+
+#[test]
+fn summary_visits_no_unchanged_offline_member() {
+    assert_time_is_independent(20_000, |member_count| {
+        let mut harness = create_group_with_offline_members(member_count);
+        for peer in [CALLER_ID, PeerId([HOST; 16])].map(Some) {
+            harness.call_group("chat", Operation::Join { peer }).unwrap();
+        }
+        let mut poll_summary = || {
+            harness.send_text("chat", "x");
+            assert_eq!(u64::from(harness.describe_group("chat").absent_member_count), member_count);
+        };
+        poll_summary();
+        measure_cpu_time(|| (0..500).for_each(|_| poll_summary()))
+    });
 }
 
 #[test]

@@ -39,16 +39,28 @@ impl Server<'_> {
         }
     }
 
+    /// Counts the live members in memory that `is_counted` accepts. It visits the live peers if those are fewer.
+    fn count_live_members(&self, group: &Group, is_counted: impl Fn(&Recipient) -> bool) -> usize {
+        let (directory, local) = (self.context.directory, self.context.local);
+        let is_counted = |member: &&Recipient| is_counted(member) && member.find_live_endpoint(directory).is_some();
+        if !group.are_lookups_cheaper(directory.live_peer_count()) {
+            return group.iter_members().filter(is_counted).count();
+        }
+        let endpoints = directory.iter_live_successors(local.index).chain([local]);
+        endpoints
+            .filter_map(|next| group.find_member(directory.get_peer(next.index)?.peer_id))
+            .filter(is_counted)
+            .count()
+    }
+
     fn summarize_group(&self, name: &GroupName, group: &Group) -> Response {
         let (sizes, settings) = (group.get_sizes(), group.get_settings());
         let counter = group.create_lag_counter();
-        let is_absent = |member: &&Recipient| {
-            (member.has_gap() || counter.count_owed(member) > 0)
-                && member.find_live_endpoint(self.context.directory).is_none()
-        };
-        let absent_member_count =
-            group.get_member_count() - group.iter_members().filter(|next| !is_absent(next)).count();
-        let holders = group.iter_recipients().map(|recipient| (counter.count_owed(recipient), recipient));
+        let live_lagging_count = self.count_live_members(group, |member| counter.is_lagging(member));
+        let archived_count =
+            group.get_member_count() - (sizes.recipient_count as usize - group.get_former_member_count());
+        let absent_member_count = archived_count + counter.count_lagging_members() - live_lagging_count;
+        let holders = counter.list_holders().into_iter();
         let view = self.service.archive_views.find_view(name).filter(|_| group.may_have_archived_holders());
         let archived_holders = view.into_iter().flat_map(|view| view.iter_holders(&counter, &self.state.header));
         let holders = (holders.chain(archived_holders).filter(|(count, _)| *count > 0))

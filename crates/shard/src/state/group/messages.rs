@@ -3,7 +3,7 @@
 use super::backlog::{SequenceRange, contains_sequence};
 use super::{Group, Recipient};
 use crate::state::Header;
-use crate::state::sorted_set::SortedSet;
+use crate::state::sorted_set::{Chunk, SortedSet};
 use itertools::Itertools;
 use listcast_group::headers::strip_headers;
 use listcast_group::protocol::Message;
@@ -57,7 +57,17 @@ pub(super) struct OwedRanges {
     ended: SequenceRanges,
 }
 
+/// Returns the cached ranges of `chunk`.
+pub(super) fn get_owed_ranges(chunk: &Chunk<Recipient>) -> &OwedRanges {
+    chunk.get_summary().owed_ranges.get_or_init(|| OwedRanges::from_recipients(chunk))
+}
+
 impl OwedRanges {
+    /// Returns all ranges. The open one may overlap the others.
+    pub fn iter_ranges(&self) -> impl Iterator<Item = SequenceRange> {
+        self.ended.iter().copied().chain([(self.first_open, Sequence::MAX)])
+    }
+
     fn from_recipients(recipients: &[Recipient]) -> Self {
         let mut owed = Self { first_open: Sequence::MAX, ended: SequenceRanges::new() };
         owed.add_recipients(recipients);
@@ -79,7 +89,7 @@ impl OwedRanges {
             return self.add_recipients(chunk);
         }
         for chunk in recipients.get_chunks() {
-            let owed = chunk.get_summary().owed_ranges.get_or_init(|| Self::from_recipients(chunk));
+            let owed = get_owed_ranges(chunk);
             self.first_open = self.first_open.min(owed.first_open);
             self.ended.extend_from_slice(&owed.ended);
         }

@@ -1,6 +1,7 @@
 //! What one peer is owed in one group.
 
 use super::gaps::GapDetails;
+use super::lag::LagSummary;
 use super::messages::OwedRanges;
 use super::receipts::ReceiptSteps;
 use crate::state::entry::{ClockMillis, MAX_COUNTER};
@@ -55,6 +56,7 @@ fn has_sequence_after(interval: &Interval, after: Sequence) -> bool {
 pub(crate) struct RecipientSummary {
     pub(super) receipt_steps: OnceLock<ReceiptSteps>,
     pub(super) owed_ranges: OnceLock<OwedRanges>,
+    pub(super) lags: OnceLock<LagSummary>,
 }
 
 impl Keyed for Recipient {
