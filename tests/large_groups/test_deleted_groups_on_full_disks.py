@@ -1,0 +1,42 @@
+"""Deleting the groups whose absent members have filled a disk frees it after seven retention periods."""
+
+import time
+
+import pytest
+
+from harness import Stream, generate_peer_id, poll_until
+
+MEMBER_COUNT = 10_000
+
+
+@pytest.mark.known_issue(1131, is_intermittent=True)
+def test_deleted_groups_free_a_full_disk(start_cluster):
+    """The retention period is 1 s, so ended memberships are dropped after 7 s."""
+    arguments = ["--shards=1", "--replicas=1", "--retention=1s"]
+    cluster = start_cluster(
+        1, 1, init_arguments=arguments, storage_arguments=["--disk-quota", "16MiB"], is_in_memory=True
+    )
+    storage_node, member = cluster.nodes
+    stream, peers = Stream(member), [generate_peer_id() for _ in range(MEMBER_COUNT)]
+    groups, refused_count = [], 0
+    while refused_count < 6:
+        group = f"room-{len(groups)}"
+        if stream.call_operation("create", group=group, members=peers, retention_ms=100)["type"] == "result":
+            groups.append(group)
+            stream.call_operation("send", group=group, payload="eA==")
+            refused_count = 0
+        else:
+            refused_count += 1
+            time.sleep(1)
+    time.sleep(2)
+    assert storage_node.get_metric("shard_archived_recipients") > 0, "no member is archived"
+    for group in groups:
+        stream.call_operation("delete", group=group)
+
+    def count_archived_members():
+        return storage_node.get_metric("shard_archived_recipients")
+
+    initial_count = count_archived_members()
+    is_freed = poll_until(lambda: count_archived_members() < initial_count / 2, 30, 1)
+    creation = stream.call_operation("create", group="later", members=peers)
+    assert is_freed and creation["type"] == "result", f"{count_archived_members()} archived members remain: {creation}"
