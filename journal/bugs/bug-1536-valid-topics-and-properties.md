@@ -13,3 +13,4 @@ That appends no removal, which would reach subscribers as an empty message. The 
 The test is `test_group_is_deleted_with_its_expired_value`.
 
 It costs each replica a decoding of the headers per retained publication, and about 10 bytes in the group's record per value with an expiry. The values of a compact group, and those from before protocol version 6, stay until they are replaced.
+The first test across a restart showed that a new primary waited for its ordinary review, up to a minute. It now schedules the values' review at once: `test_only_expired_values_are_removed_after_a_restart`.

@@ -134,6 +134,12 @@ impl Server<'_> {
         }
     }
 
+    fn schedule_first_value_review(&mut self, name: &GroupName) {
+        if let Some(clock) = self.state.groups[name].find_first_value_expiry() {
+            self.schedule_value_review(name, clock);
+        }
+    }
+
     fn schedule_value_review(&mut self, name: &GroupName, clock: ClockMillis) {
         let delay_millis = clock.saturating_sub(self.state.header.clock).max(MIN_VALUE_DELAY_MILLIS);
         self.schedule_review(name, delay_millis, self.state.header.retention_millis);
@@ -244,6 +250,7 @@ impl Server<'_> {
                 true => self.schedule_review(name, SHORT_DELAY_MILLIS, self.get_shortest_period(name)),
                 false => self.schedule_restored_review(name),
             }
+            self.schedule_first_value_review(name);
         }
         self.arm_tick();
     }
@@ -291,9 +298,7 @@ impl Server<'_> {
         } else if has_notice {
             self.schedule_review(name, cluster_millis / 4, cluster_millis);
         }
-        if let Some(clock) = self.state.groups[name].find_first_value_expiry() {
-            self.schedule_value_review(name, clock);
-        }
+        self.schedule_first_value_review(name);
         recipient_count
     }
 
