@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Stream, build_shim, encode_payload, set_disk_fault
+from harness import Stream, build_shim, encode_payload, generate_peer_id, set_disk_fault
 
 GROUPS = [f"group-{index}" for index in range(150)]
 PAYLOAD = encode_payload("x" * 3999)
@@ -31,10 +31,14 @@ def measure_longest_outage_s(sender, group):
 
 @pytest.mark.known_issue(352, is_intermittent=True)
 def test_sends_continue_when_one_of_three_hosts_stops_beside_slow_disk(start_cluster):
+    """The members of idle groups give each shard over 1 MiB of records."""
     cluster = start_cluster(3, 1, environment=build_shim(), is_in_memory=True)
     (member,), nodes = cluster.member_nodes, cluster.storage_nodes
     for group in GROUPS:
         member.create_group(group, [], history_ms=86_400_000)
+    absent_peers = [generate_peer_id() for _ in range(3000)]
+    for index in range(120):
+        member.call_route("PUT", f"/v1/groups/idle-{index}", {"members": absent_peers})
     set_disk_fault(nodes[2], "slow-write")
     stream = Stream(member, 15)
     send_load(stream, GROUPS, 40)

@@ -38,6 +38,8 @@ pub(crate) struct Backup<M> {
     /// The batches that wait for an earlier one or for a congested storage, by their previous index.
     queued_batches: BTreeMap<u64, Batch>,
     queued_bytes: u64,
+    /// Set from [`ToBackup::UseHeadroom`] until an entry is committed without this replica.
+    may_use_headroom: bool,
     last_ack: Option<Ack>,
     /// The host's announcement count at the last ack.
     announcement_count: u64,
@@ -62,6 +64,7 @@ impl<M: StateMachine> Backup<M> {
             is_matched: false,
             queued_batches: BTreeMap::new(),
             queued_bytes: 0,
+            may_use_headroom: false,
             last_ack: None,
             announcement_count: 0,
             is_ack_requested: false,
@@ -90,6 +93,7 @@ impl<M: StateMachine> Backup<M> {
         match (message, copy.as_mut().filter(|copy| !copy.is_damaged && !is_receiving)) {
             (ToBackup::Append { batch, later_batches, commit_index, trim_index }, Some(intact_copy)) => {
                 (self.is_matched, self.snapshot) = (true, None);
+                self.may_use_headroom &= self.last_ack.is_none_or(|ack| commit_index <= ack.durable_index);
                 for batch in [batch].into_iter().chain(later_batches) {
                     self.receive_batch(environment, intact_copy, batch);
                 }
@@ -100,7 +104,11 @@ impl<M: StateMachine> Backup<M> {
                 intact_copy.advance_commit(commit_index);
                 intact_copy.trim_log(trim_index, environment.host.max_tail_bytes);
             }
-            (ToBackup::Append { .. } | ToBackup::Commit { .. }, None) => {
+            (ToBackup::UseHeadroom, Some(intact_copy)) => {
+                self.may_use_headroom = true;
+                self.append_queued_batches(environment, intact_copy);
+            }
+            (ToBackup::Append { .. } | ToBackup::Commit { .. } | ToBackup::UseHeadroom, None) => {
                 self.send_log(environment, copy.as_ref(), None)
             }
             (ToBackup::Probe(position), _) => self.send_log(environment, copy.as_ref(), position),
@@ -181,7 +189,7 @@ impl<M: StateMachine> Backup<M> {
 
     fn append_queued_batches(&mut self, environment: &mut Environment, copy: &mut ShardCopy<M>) {
         while let Some(first) = self.queued_batches.first_entry().filter(|first| *first.key() <= copy.get_last_index())
-            && !environment.storage.is_congested()
+            && (!environment.storage.is_congested() || (self.may_use_headroom && environment.storage.has_headroom()))
         {
             let batch = first.remove();
             self.queued_bytes -= batch.get_size();

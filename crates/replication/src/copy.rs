@@ -204,6 +204,11 @@ impl<M: StateMachine> ShardCopy<M> {
             && environment.storage.get_health() == StorageHealth::Full
     }
 
+    /// Returns whether a completed checkpoint has the copy, and the write-ahead log every change since.
+    pub fn has_checkpoint(&self, environment: &Environment) -> bool {
+        self.durability.checkpoint_count <= environment.get_completed_checkpoint_count()
+    }
+
     pub fn poll_durable_index(&mut self, environment: &Environment) -> u64 {
         let Durability { durable_index, unsynced_batches, checkpoint_count } = &mut self.durability;
         if *checkpoint_count > 0 && environment.get_completed_checkpoint_count() < *checkpoint_count {

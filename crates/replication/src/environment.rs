@@ -58,6 +58,8 @@ pub(crate) struct HostState {
     pub outputs: VecDeque<Output>,
     pub events: VecDeque<Event>,
     pub statistics: ReplicationStatistics,
+    /// Whether the last checkpoint, or the one that is running, has taken long.
+    pub was_checkpoint_slow: bool,
     pub scheduler: Scheduler,
     pub continuity: Continuity,
     pub disk_watch: DiskWatch,

@@ -105,6 +105,8 @@ pub(crate) enum ToBackup {
     RequestMove,
     /// Asks whether the receiver still follows the sender. Answered by [`ToPrimary::Checked`]. From version 5 on.
     Check(u64),
+    /// The replica floor needs the receiver, which may use the headroom of a congested storage. From version 6 on.
+    UseHeadroom,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -275,6 +275,9 @@ pub trait Storage: Send {
     /// the entries that free space.
     fn is_congested(&self) -> bool;
 
+    /// Returns whether a healthy storage lags less than twice as far. That headroom is for a replica that no other can replace.
+    fn has_headroom(&self) -> bool;
+
     /// Returns whether a write is being repeated after an error other than a lack of space. The storage is then full.
     fn are_writes_failing(&self) -> bool;
 

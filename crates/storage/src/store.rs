@@ -166,6 +166,17 @@ impl<B: Backend> Store<B> {
         }
     }
 
+    /// Returns how many times the pending changes, without `excluded_log_bytes`, reach the limit of congestion.
+    fn get_lag_factor(&self, progress: Progress, excluded_log_bytes: u64) -> u64 {
+        let Sizes { log_bytes, row_bytes, .. } = self.get_pending_sizes(progress);
+        // Half of the shift makes congestion rare in a simulation, as it is in a real cluster.
+        let size_shift = progress.size_shift / 2;
+        let max_log_bytes = MAX_LOG_BYTES + LOG_TURNOVER_SECONDS * self.turnover_bytes_per_second;
+        let max_row_bytes = MAX_ROW_BYTES + ROW_TURNOVER_SECONDS * self.turnover_bytes_per_second;
+        (((log_bytes - excluded_log_bytes) << size_shift) / max_log_bytes)
+            .max((row_bytes << size_shift) / max_row_bytes)
+    }
+
     /// Returns the sizes of the changes that no completed checkpoint covers.
     fn get_pending_sizes(&self, progress: Progress) -> Sizes {
         let is_running = progress.checkpoint_count < self.started_checkpoint_count;
@@ -366,17 +377,14 @@ impl<B: Backend> Storage for Store<B> {
 
     fn is_congested(&self) -> bool {
         let progress = self.backend.get_progress();
-        let Sizes { log_bytes, row_bytes, .. } = self.get_pending_sizes(progress);
-        // Half of the shift makes congestion rare in a simulation, as it is in a real cluster.
-        let size_shift = progress.size_shift / 2;
-        let max_log_bytes = MAX_LOG_BYTES + LOG_TURNOVER_SECONDS * self.turnover_bytes_per_second;
-        let max_row_bytes = MAX_ROW_BYTES + ROW_TURNOVER_SECONDS * self.turnover_bytes_per_second;
-        let get_factor =
-            |log_bytes: u64| ((log_bytes << size_shift) / max_log_bytes).max((row_bytes << size_shift) / max_row_bytes);
         // An earlier run may have filled the log, and only further entries can free the space for its checkpoint.
         let replayed_bytes = if progress.checkpoint_count == 0 { self.replayed_bytes } else { 0 };
-        get_factor(log_bytes) > 0
-            && (get_factor(log_bytes - replayed_bytes) > 1 || self.get_health() == StorageHealth::Healthy)
+        self.get_lag_factor(progress, 0) > 0
+            && (self.get_lag_factor(progress, replayed_bytes) > 1 || self.get_health() == StorageHealth::Healthy)
+    }
+
+    fn has_headroom(&self) -> bool {
+        self.get_lag_factor(self.backend.get_progress(), 0) <= 1 && self.get_health() == StorageHealth::Healthy
     }
 
     fn start_compaction(&mut self) {

@@ -29,6 +29,8 @@ pub enum DiskCondition {
     FailingWrites,
     /// Writes take this long.
     Delayed(Duration),
+    /// Checkpoints take this much longer.
+    SlowCheckpoints(Duration),
 }
 
 /// What happens to the disk of a stopped process.

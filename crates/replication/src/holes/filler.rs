@@ -87,16 +87,15 @@ struct Task {
 struct Throttle {
     /// The completed checkpoint count, and the start of the checkpoint that is running.
     running_checkpoint: Option<(u64, Time)>,
-    was_checkpoint_slow: bool,
 }
 
 impl Throttle {
-    fn measure_checkpoints(&mut self, environment: &Environment) {
+    fn measure_checkpoints(&mut self, environment: &mut Environment) {
         let (now, completed_count) = (environment.context.now, environment.get_completed_checkpoint_count());
         if let Some((_, start_time)) = self.running_checkpoint {
             let is_finished = self.running_checkpoint.take_if(|(count, _)| *count != completed_count).is_some();
-            self.was_checkpoint_slow =
-                now - start_time >= SLOW_CHECKPOINT_DURATION || (self.was_checkpoint_slow && !is_finished);
+            environment.host.was_checkpoint_slow =
+                now - start_time >= SLOW_CHECKPOINT_DURATION || (environment.host.was_checkpoint_slow && !is_finished);
         }
         if environment.storage.is_checkpoint_running() {
             self.running_checkpoint.get_or_insert((completed_count, now));
@@ -105,7 +104,8 @@ impl Throttle {
 
     /// Returns whether further rows must wait for the start of a checkpoint, and requests that checkpoint.
     fn poll_limit(&self, environment: &mut Environment) -> bool {
-        let is_reached = self.was_checkpoint_slow && environment.storage.get_staged_bytes() >= MAX_SLOW_STAGED_BYTES;
+        let is_reached =
+            environment.host.was_checkpoint_slow && environment.storage.get_staged_bytes() >= MAX_SLOW_STAGED_BYTES;
         if is_reached {
             environment.host.scheduler.request_checkpoint();
         }

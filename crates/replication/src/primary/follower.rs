@@ -8,7 +8,7 @@ use crate::copy::ShardCopy;
 use crate::environment::Environment;
 use crate::log::{Batch, Log};
 use crate::message::{Ack, Body, DiskReport, IntactLog, RequiredSpace, ToBackup, ToPrimary};
-use crate::snapshot::SnapshotSender;
+use crate::snapshot::{MAX_WHOLE_STATE_BYTES, SnapshotSender};
 use bytes::Bytes;
 use listcast_directory::{Assignment, Context, Epoch, LogPosition, ShardId};
 use listcast_wire::{Backoff, Endpoint, Lane, PeerIndex, RoundTripEstimator, Time};
@@ -81,6 +81,10 @@ pub(super) struct Follower {
     pub suspension: Suspension,
     /// Whether the entries that it lacks would not fit on its disk.
     pub needs_snapshot: bool,
+    /// Whether it is late, and the other replicas that are up and not stalled are below the floor.
+    pub is_required: bool,
+    /// The `waiting_since` of the last [`ToBackup::UseHeadroom`].
+    headroom_waiting_since: Option<Time>,
     /// The last check that it has answered.
     pub checked_number: u64,
 }
@@ -133,6 +137,8 @@ impl Follower {
             pause: Pause::default(),
             suspension: Suspension::default(),
             needs_snapshot: false,
+            is_required: false,
+            headroom_waiting_since: None,
             checked_number: 0,
         }
     }
@@ -281,6 +287,11 @@ impl Follower {
         min_timeout.max(2 * self.latency.get_timeout())
     }
 
+    /// Returns whether it has made no progress for [`MAX_RETRY_DELAY`]. Slow syncs make its retry timeout much longer.
+    pub fn is_late(&self, now: Time) -> bool {
+        self.get_waiting_time(now) >= MAX_RETRY_DELAY
+    }
+
     /// Returns whether the retry timer has fired, and sets it again.
     fn poll_retry(&mut self, now: Time) -> bool {
         let is_due = self.waiting_since.is_some() && now >= self.retry_deadline;
@@ -305,6 +316,14 @@ impl Follower {
         self.backoff.reset();
     }
 
+    /// Returns whether a snapshot, which omits the committed rows, would reach the end of the log sooner: the window is full
+    /// of such rows, and the state is small enough to become durable without a checkpoint.
+    fn can_skip_backlog<M: StateMachine>(&self, copy: &ShardCopy<M>) -> bool {
+        self.received_index < self.sent_index
+            && self.sent_index < copy.commit_index
+            && copy.state.estimate_record_bytes() <= MAX_WHOLE_STATE_BYTES
+    }
+
     /// Starts a new round if the follower's log has become known, or if it can no longer be served in this one. A
     /// follower without a log waits unless there is a `required_space`.
     pub fn advance_mode<M: StateMachine>(
@@ -320,6 +339,12 @@ impl Follower {
         let omitted_index = if is_full { copy.log.history.get_legacy_index() } else { 0 };
         match &self.mode {
             Mode::Streaming if is_trimmed(self.received_index) => self.enter_mode(now, Mode::Probing, 0),
+            Mode::Streaming
+                if self.is_required && self.get_waiting_time(now) >= STALL_TIMEOUT && self.can_skip_backlog(copy) =>
+            {
+                self.needs_snapshot = true;
+                self.enter_mode(now, Mode::Probing, 0)
+            }
             Mode::Snapshot(snapshot) if snapshot.index.is_some_and(is_trimmed) => {
                 self.enter_mode(now, Mode::Probing, 0)
             }
@@ -374,7 +399,7 @@ impl Follower {
     }
 
     /// Sends the lost batches, and those up to `released_index` that the window allows.
-    pub fn send_log<M>(
+    pub fn send_log<M: StateMachine>(
         &mut self,
         environment: &mut Environment,
         copy: &ShardCopy<M>,
@@ -423,6 +448,11 @@ impl Follower {
         if is_retry && let Some(previous) = log.get_position(self.sent_index) {
             let batch = Batch { previous, epoch: self.epoch, entries: Bytes::new() };
             self.send_message(environment, Lane::Data, create_append(batch, Vec::new()));
+        }
+        let is_request_due = self.is_required && (is_retry || self.headroom_waiting_since != self.waiting_since);
+        if is_request_due && !self.can_skip_backlog(copy) {
+            self.headroom_waiting_since = self.waiting_since;
+            self.send_message(environment, Lane::Data, ToBackup::UseHeadroom);
         }
     }
 

@@ -42,6 +42,7 @@ impl Primary {
         copy.trim_log(trim_index, environment.host.max_tail_bytes + extra_bytes);
         let required_space = self.admit_new_copy(environment, copy);
         let holders = self.followers.iter().any(|next| next.needs_holders(now)).then(|| self.list_holders());
+        self.mark_required_followers(environment);
         for (rank, follower) in self.followers.iter_mut().enumerate() {
             let fitness = follower.get_fitness();
             follower.advance_mode(environment, copy, &mut self.round_count, required_space);
@@ -69,6 +70,21 @@ impl Primary {
             if snapshot_index > Some(self.batcher.released_index) {
                 self.release_entries(environment, copy);
             }
+        }
+    }
+
+    /// Finds the late followers that the replica floor needs.
+    fn mark_required_followers(&mut self, environment: &Environment) {
+        let Context { now, directory, local, .. } = *environment.context;
+        let is_available = |follower: &Follower| !follower.is_stalled && environment.is_up(follower.endpoint);
+        let has_late_follower = self.followers.iter().any(|next| next.is_late(now)) && directory.is_version_6_active();
+        let available_count = has_late_follower.then(|| {
+            self.followers.iter().filter(|next| is_available(next)).count() + usize::from(environment.is_up(local))
+        });
+        for follower in &mut self.followers {
+            let other_count = available_count.map(|count| count - usize::from(is_available(follower)));
+            follower.is_required =
+                follower.is_late(now) && other_count.is_some_and(|count| count < directory.get_replica_floor());
         }
     }
 

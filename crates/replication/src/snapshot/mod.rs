@@ -22,6 +22,9 @@ use listcast_wire::{Threshold, ThresholdKind};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// While checkpoints are slow, a state up to this size is written to the write-ahead log with all its records, in one step.
+pub(crate) const MAX_WHOLE_STATE_BYTES: u64 = 1 << 20;
+
 #[derive(Serialize, Deserialize)]
 enum Item {
     /// A key and its value, which is empty for a removal.

@@ -1,9 +1,10 @@
 //! The backup's end of a snapshot. Nothing of it reaches the storage before all of it has arrived.
 //!
-//! A checkpoint makes it durable. Where an earlier run has left no room for one, a record of the write-ahead log does.
+//! A checkpoint makes it durable. Where an earlier run has left no room for one, or checkpoints are slow, a record of the
+//! write-ahead log does.
 
 use super::imported_rows::{IMPORTED_ROW_INDEX, RowDigestReceiver};
-use super::{Item, STAGING_COST_BYTES, STEP_BYTES, Summary, compute_digest};
+use super::{Item, MAX_WHOLE_STATE_BYTES, STAGING_COST_BYTES, STEP_BYTES, Summary, compute_digest};
 use crate::StateMachine;
 use crate::copy::{ShardCopy, get_shard_keys};
 use crate::environment::Environment;
@@ -183,9 +184,18 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         // A log that continues the sender's import needs no comparison, and keeps its later rows too.
         let imported_rows = self.imported_rows.take().filter(|_| kept_index <= summary.imported_index);
         let kept_index = if imported_rows.is_some() { IMPORTED_ROW_INDEX } else { kept_index };
-        let logged_copy = old_copy.filter(|old_copy| imported_rows.is_none() && old_copy.may_lack_reserve(environment));
-        let record =
-            logged_copy.as_ref().and_then(|old_copy| self.encode_snapshot(old_copy, &state, &summary, kept_index));
+        let is_whole = environment.host.was_checkpoint_slow
+            && environment.context.directory.is_version_6_active()
+            && environment.storage.has_headroom()
+            && state.estimate_record_bytes() <= MAX_WHOLE_STATE_BYTES
+            // A replay would not repeat the requests for erasure.
+            && !state.may_omit_erased_keys(None);
+        let logged_copy = old_copy.filter(|old_copy| {
+            imported_rows.is_none()
+                && (old_copy.may_lack_reserve(environment) || (is_whole && old_copy.has_checkpoint(environment)))
+        });
+        let record = (logged_copy.as_ref())
+            .and_then(|old_copy| self.encode_snapshot(old_copy, &state, &summary, kept_index, is_whole));
         if let Some(imported_rows) = imported_rows {
             imported_rows.install_rows(environment.storage, &get_shard_keys(self.shard), &state, &self.rows);
         }
@@ -240,12 +250,20 @@ impl<M: StateMachine> SnapshotReceiver<M> {
     }
 
     /// Returns a record of the write-ahead log that turns `old_copy` into `state`, unless it is damaged or differs too much.
-    fn encode_snapshot(&self, old_copy: &ShardCopy<M>, state: &M, summary: &Summary, kept_index: u64) -> Option<Bytes> {
+    /// With `is_whole` it has the unchanged records too, which a replay from a later checkpoint may have staged differently.
+    fn encode_snapshot(
+        &self,
+        old_copy: &ShardCopy<M>,
+        state: &M,
+        summary: &Summary,
+        kept_index: u64,
+        is_whole: bool,
+    ) -> Option<Bytes> {
         let (previous, mut bytes) = (old_copy.get_intact_position()?, Vec::new());
         encode_into(&(kept_index, compute_state_digest(state)), &mut bytes);
         for key in iter_record_keys(&old_copy.state).chain(iter_record_keys(state)).collect::<BTreeSet<_>>() {
             let value = state.encode_record(&key);
-            if value != old_copy.state.encode_record(&key) {
+            if is_whole || value != old_copy.state.encode_record(&key) {
                 encode_into(&Item::Record(key, value), &mut bytes);
                 (bytes.len() <= MAX_LOGGED_STATE_BYTES).then_some(())?;
             }

@@ -100,12 +100,13 @@ impl StateMachine for KeyValueState {
 struct TestReplica {
     copy: Option<ShardCopy<KeyValueState>>,
     storage: MemoryStorage,
+    was_checkpoint_slow: bool,
 }
 
 impl TestReplica {
     fn new(entries: &[[u8; 2]]) -> Self {
         let copy = Some(ShardCopy::new(ShardId::ROOT, KeyValueState::default(), LogHistory::default()));
-        let mut replica = Self { copy, storage: MemoryStorage::new() };
+        let mut replica = Self { copy, storage: MemoryStorage::new(), was_checkpoint_slow: false };
         replica.append_entries(1, entries);
         replica
     }
@@ -122,7 +123,8 @@ impl TestReplica {
         let directory = &Directory::new(Default::default(), ClusterSettings::default());
         let (now, local, local_id) = Default::default();
         let context = &Context { now, directory, local, local_id, network: &NetworkConditions::UNMEASURED };
-        let environment = &mut Environment { context, storage: &mut self.storage, host: &mut HostState::default() };
+        let host = &mut HostState { was_checkpoint_slow: self.was_checkpoint_slow, ..HostState::default() };
+        let environment = &mut Environment { context, storage: &mut self.storage, host };
         receiver.handle_part(environment, &mut self.copy, part)
     }
 }
@@ -192,7 +194,7 @@ fn record_of_over_128_mib_is_copied() {
 
 #[test]
 fn holder_with_a_hole_supplies_the_rows_that_it_has_as_incomplete() {
-    let TestReplica { mut copy, mut storage } = TestReplica::new(&[[1, 1], [2, 1]]);
+    let TestReplica { mut copy, mut storage, .. } = TestReplica::new(&[[1, 1], [2, 1]]);
     let history = copy.as_mut().map(|copy| {
         copy.mark_staged();
         copy.log.history.clone()
@@ -282,6 +284,30 @@ fn snapshot_of_a_diverged_log_is_durable_without_a_checkpoint_after_any_start_on
     let [primary_copy, copy] = [primary.copy, backup.copy].map(Option::unwrap);
     assert_eq!(copy.get_intact_position(), primary_copy.get_intact_position());
     assert!(copy.state.records == primary_copy.state.records);
+}
+
+#[test]
+fn snapshot_is_durable_without_a_checkpoint_only_while_checkpoints_are_slow() {
+    for was_checkpoint_slow in [false, true] {
+        let entries = [[1, 1], [2, 1], [3, 1], [1, 0], [4, 1]];
+        let (mut primary, mut backup) = (TestReplica::new(&entries), TestReplica::new(&entries[..1]));
+        let copy = backup.copy.as_mut().unwrap();
+        while copy.stage_change(&mut backup.storage) {}
+        copy.stage_header(&mut backup.storage);
+        backup.storage.start_checkpoint();
+        let batch = Batch { previous: copy.log.get_last_position(), epoch: 1, entries: encode(&entries[1][..]) };
+        copy.append_batch(&mut backup.storage, batch);
+        backup.was_checkpoint_slow = was_checkpoint_slow;
+
+        let sender = SnapshotSender::new(primary.copy.as_mut().unwrap(), 1, RequiredSpace::default());
+        transfer_snapshot(sender, &mut primary, &mut backup);
+        backup.storage.start_sync();
+        restart_on_full_disk(&mut backup);
+        let expected_count = if was_checkpoint_slow { entries.len() } else { 2 };
+        let [expected, copy] = [TestReplica::new(&entries[..expected_count]).copy, backup.copy].map(Option::unwrap);
+        assert_eq!(copy.get_intact_position(), expected.get_intact_position());
+        assert!(copy.state.records == expected.state.records);
+    }
 }
 
 proptest! {
@@ -432,7 +458,8 @@ fn imported_rows_in_a_hole_of_the_sender_stay_and_too_many_unmatched_ones_become
 
 #[test]
 fn many_holes_are_assigned_to_the_copies_at_most_once_per_delay() {
-    let (TestReplica { copy, mut storage }, mut table) = (TestReplica::new(&[[1, 1]; 1200]), ReplicaTable::default());
+    let (TestReplica { copy, mut storage, .. }, mut table) =
+        (TestReplica::new(&[[1, 1]; 1200]), ReplicaTable::default());
     let keys = copy.as_ref().unwrap().get_keys();
     table.replicas.insert(0, Replica::new(ShardId::ROOT, copy).into());
     (1..1200).step_by(2).for_each(|index| storage.add_hole(Region { keys: keys.clone(), indexes: index..=index }));

@@ -129,7 +129,11 @@ impl Driver<'_> {
         for (index, volume) in self.machine.volumes.iter_mut().enumerate() {
             while let Some(write) = volume.poll_write(self.machine.disk_condition) {
                 let sync_count = if matches!(write, Write::Checkpoint) { 3 } else { 1 };
-                let completion = self.now + draw_duration(self.random, min_latency, max_latency * sync_count);
+                let delay = match (&write, self.machine.disk_condition) {
+                    (Write::Checkpoint, DiskCondition::SlowCheckpoints(delay)) => delay,
+                    _ => Duration::ZERO,
+                };
+                let completion = self.now + delay + draw_duration(self.random, min_latency, max_latency * sync_count);
                 let event = IoEvent::WriteCompleted { run_count: self.machine.run_count, volume: index, write };
                 self.output.events.push(completion, (self.peer, event));
             }

@@ -175,3 +175,30 @@ fn primary_stays_while_every_sync_takes_over_a_second() -> TestResult {
     }
     Ok(())
 }
+
+/// The slow backup is behind within the log after the shortest load, and has needed snapshots during the longer ones.
+#[test]
+fn sends_continue_when_a_host_dies_beside_a_disk_that_is_slower_than_the_load() -> TestResult {
+    for (load_seconds, killed_rank) in [(6, 1), (6, 0), (8, 1), (15, 0)] {
+        let mut configuration = RunConfiguration::new(1, 3, RECEIVER - 2);
+        (configuration.settings.initial_shard_count, configuration.storage_size_shift) = (1, 4);
+        let mut simulation = Simulation::start(configuration)?;
+        simulation.wait_until_healthy()?;
+        acknowledge_call(&mut simulation, SENDER, Action::Create { members: vec![RECEIVER], is_open: true })?;
+        let replicas = Vec::from_iter(list_replicas(&simulation).into_iter().filter(|&peer| peer < 3));
+        let slow_disk = Fault::SetDiskCondition(replicas[2], DiskCondition::SlowCheckpoints(SECOND * 12));
+        apply_faults(&mut simulation, [Fault::Kill(RECEIVER), slow_disk])?;
+        for _ in 0..1000 * load_seconds {
+            let send = simulation.create_send(SENDER, 4096, false);
+            simulation.start_call(SENDER, GROUP, send, SECOND * 30).unwrap();
+            simulation.advance_time(MILLISECOND)?;
+        }
+        simulation.apply_fault(Fault::Kill(replicas[killed_rank]))?;
+        let max_latency = measure_sends(&mut simulation, SECOND / 4, SECOND * 3)?.into_iter().max().unwrap();
+        assert!(max_latency < SECOND * 4, "{max_latency:?} after {load_seconds} s, without rank {killed_rank}");
+        apply_faults(&mut simulation, [Fault::Kill(replicas[2]), Fault::Start(replicas[2])])?;
+        simulation.heal_faults()?;
+        simulation.check_convergence()?;
+    }
+    Ok(())
+}
