@@ -14,4 +14,7 @@ which is worse. These options were considered, and none was built:
 - Taking back only a multiple of the slow commit's duration instead of the whole step. That counts an outage which has lasted for the whole step.
 - Treating a slow commit that directly follows another's completion as proof of a slow disk, and forgiving one late commit for each. By calculation, the test's clock would run at 71% instead of 51%, so its message would expire after about 35 s. But an outage that starts in that moment would count, which makes an expiry early.
 
+A bound shows that no better accounting of the same ticks helps. In the test, 24% of the ticks are late, and each may end an outage that began just after the previous tick. The same observations thus fit a disk that is down
+for nearly half of the time, and a clock that never expires early cannot run faster than about 55% (calculated). The test needs over 62%.
+
 **Test.** tests/retention/test_expiry.py, which is expected to fail.

@@ -27,4 +27,6 @@ Why the remaining calls time out was not measured. They may be in flight on a st
 **Partly fixed.** The [windows follow the calls' latency](../flow-control.md), so the excess waits in the sender, where it can be refused. No send was unknown in four runs on a busy machine, and the issue was closed too early:
 on an idle one, 2 of 156,853 sends were unknown. The cause of the rest is not known.
 
+Two more runs logged every transmitted call that timed out. At a load average of 70 they had none, in 161,000 and 140,000 sends, so the cause of the rest is still not known.
+
 **Test.** tests/overload/test_saturated_link.py, which is expected to fail. It passes if the processors, not the link, limit the rate.

@@ -11,4 +11,9 @@
 **Since then.** [Fetches are pipelined](../catch-up.md), and distance no longer matters. But headers leave under a tenth of this link, and the backlog lane uses only about nine tenths of what it has.
 The lag stayed at 10 to 12 s for 140 s. Even a perfect transport would need about 70 s, and the test allows 41.
 
+**Measured again.** Simulated, with the same shares and round trip, the member uses 93 to 94% of its link without the framing, and the lag falls by 0.08 s a second: from 8.7 s at 16 s to 2 s at 100 s.
+The transport alone delivers 92% of such a link as payload, also with 2 ms of jitter, so a gentler reduction of its window has nothing left to gain. On a steady path, the minutes are therefore the link's.
+With real nodes at a load average of 60 to 130, the member got about 2% of the messages, and its lag grew to 43 to 49 s (three runs). We infer that the stalls of the test's router look like a queue to the backlog lane, and did not trace it.
+Fetching on the bulk lane while multicasts are declined would not yield to that. It was not built, because on a shared link the trial would then always succeed, at the cost of the others' live traffic (858).
+
 **Test.** `tests/known_bugs/routes/distant_nearly_full_link_never_catches_up.py`, expected to fail.
