@@ -49,6 +49,6 @@ With every eligible snapshot forced into the log, 1,599 of 1,600 seeds passed. I
 
 ## What remains (open)
 
-The record is encoded in one step, so only a shard with up to 1 MiB of records gets the last two changes. A larger one still waits for the checkpoints. A load that stays above the slow disk's rate also fills the headroom.
+The record is encoded in one step, so only a shard with up to 1 MiB of records gets these changes. A larger one still waits for the checkpoints. With the headroom alone, such shards waited 16.4 and 18.3 s instead of 12.5 and 14.3 s, and now 13.8 and 15.7 s (measured). A load that stays above the slow disk's rate also fills the headroom.
 
 **Test.** tests/availability/test_slow_disks.py, expected to fail.

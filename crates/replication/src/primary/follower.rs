@@ -450,7 +450,9 @@ impl Follower {
             self.send_message(environment, Lane::Data, create_append(batch, Vec::new()));
         }
         let is_request_due = self.is_required && (is_retry || self.headroom_waiting_since != self.waiting_since);
-        if is_request_due && !self.can_skip_backlog(copy) {
+        // A larger state may need a checkpoint for a snapshot, which the rows in the headroom would prolong.
+        if is_request_due && !self.can_skip_backlog(copy) && copy.state.estimate_record_bytes() <= MAX_WHOLE_STATE_BYTES
+        {
             self.headroom_waiting_since = self.waiting_since;
             self.send_message(environment, Lane::Data, ToBackup::UseHeadroom);
         }
