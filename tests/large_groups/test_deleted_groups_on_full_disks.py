@@ -2,14 +2,11 @@
 
 import time
 
-import pytest
-
 from harness import Stream, generate_peer_id, poll_until
 
 MEMBER_COUNT = 10_000
 
 
-@pytest.mark.known_issue(1131, is_intermittent=True)
 def test_deleted_groups_free_a_full_disk(start_cluster):
     """The retention period is 1 s, so ended memberships are dropped after 7 s."""
     arguments = ["--shards=1", "--replicas=1", "--retention=1s"]

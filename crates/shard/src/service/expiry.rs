@@ -308,24 +308,42 @@ impl Server<'_> {
         let mut stalled_peers = group.iter_stalled(header).map(|next| next.peer).collect_vec();
         let outdated_peers =
             group.iter_recipients().filter(|next| group.is_outdated(next, header)).map(|next| next.peer).collect_vec();
-        let is_unaware = |&peer: &PeerId| group.find_recipient(peer).is_some_and(|next| !next.intervals.is_empty());
-        let unaware_peers = outdated_peers.iter().copied().filter(is_unaware).collect_vec();
         let can_release = group.needs_trim()
             || group.has_outdated_purge(header)
             || group.get_release_clock(header).is_some_and(is_past);
         let max_age = Duration::from_millis(3 * get_retry_millis(group.get_shortest_period(header)));
         stalled_peers.retain(|&peer| self.confirm_stall(name, peer, max_age));
         if can_release || !stalled_peers.is_empty() || !outdated_peers.is_empty() {
-            let changed_peers = [&stalled_peers[..], &unaware_peers].concat();
-            outdated_peers.iter().for_each(|&peer| self.service.restores.forget_absent_clock(name, peer));
-            self.append_untimed_entry(Entry::Expire { group: name.clone(), stalled_peers, outdated_peers });
-            changed_peers.into_iter().for_each(|peer| self.handle_recipient_change(name, Some(peer)));
-            for peer in unaware_peers {
-                self.announce_dropped_membership(name, peer);
-                self.schedule_notice(peer);
-            }
-            self.request_notice_folding(false);
+            self.append_expiry(name, stalled_peers, outdated_peers);
         }
+    }
+
+    /// Drops the outdated memberships of the absent `peers`, which have just been restored, so that they take no space.
+    pub(super) fn drop_restored_memberships(&mut self, name: &GroupName, mut peers: Vec<PeerId>) {
+        let Some(group) = self.state.groups.get(name) else { return };
+        peers.retain(|&peer| {
+            group.find_recipient(peer).is_some_and(|recipient| group.is_outdated(recipient, &self.state.header))
+                && self.context.directory.find_live_endpoint(&peer).is_none()
+        });
+        if !peers.is_empty() {
+            self.append_expiry(name, Vec::new(), peers);
+            self.request_notice_folding(self.get_space().is_scarce());
+        }
+    }
+
+    fn append_expiry(&mut self, name: &GroupName, stalled_peers: Vec<PeerId>, outdated_peers: Vec<PeerId>) {
+        let Some(group) = self.state.groups.get(name) else { return };
+        let is_unaware = |&peer: &PeerId| group.find_recipient(peer).is_some_and(|next| !next.intervals.is_empty());
+        let unaware_peers = outdated_peers.iter().copied().filter(is_unaware).collect_vec();
+        let changed_peers = [&stalled_peers[..], &unaware_peers].concat();
+        outdated_peers.iter().for_each(|&peer| self.service.restores.forget_absent_clock(name, peer));
+        self.append_untimed_entry(Entry::Expire { group: name.clone(), stalled_peers, outdated_peers });
+        changed_peers.into_iter().for_each(|peer| self.handle_recipient_change(name, Some(peer)));
+        for peer in unaware_peers {
+            self.announce_dropped_membership(name, peer);
+            self.schedule_notice(peer);
+        }
+        self.request_notice_folding(false);
     }
 
     /// Returns whether it has left recipients that could be archived.
@@ -338,6 +356,8 @@ impl Server<'_> {
         }
         if group.has_deferred_deletion() && self.has_restore_space(group.get_archived_member_count()) {
             self.state.list_archived_members(name).into_iter().for_each(|locator| self.request_restore(locator, false));
+        } else if group.has_outdated_deletion(&self.state.header) {
+            self.service.restores.outdated_deletions.insert(name.clone());
         }
         let group = &self.state.groups[name];
         let can_archive = |recipient: &&Recipient| {

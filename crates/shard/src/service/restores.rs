@@ -12,7 +12,7 @@ use listcast_group::GroupName;
 use listcast_storage::{Read, ReadId, ReadResult};
 use listcast_wire::{PeerId, PeerIndex, Threshold, ThresholdKind, Time};
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// The locators whose recipients share an entry. Only one batch is in flight, so no result can be out of date.
@@ -33,8 +33,10 @@ pub(super) struct Restores {
     results: Vec<(Locator, ArchivedRecipient)>,
     /// The locators that are queued or in the batch, and whose peers have returned.
     returned: LocatorSet,
-    /// The former members of dropped generations. They fill the batches up.
+    /// The former members of dropped generations, or the members of one outdated deletion. They fill the batches up.
     outdated: Vec<Locator>,
+    /// The groups with an outdated deletion whose members do not fit into the free space together.
+    pub outdated_deletions: BTreeSet<GroupName>,
     /// Recipients of decommissioned peers that a full disk has no room for. They stay in memory only until the next removal.
     removed: Vec<Locator>,
     /// Whether the batch is from `removed`, and must bring back nobody else.
@@ -176,6 +178,7 @@ impl Server<'_> {
         if self.is_call_restoring() {
             self.resume_restoring_calls();
         }
+        self.queue_outdated_deletion();
         let has_work = !self.service.restores.queue.is_empty() || !self.service.restores.outdated.is_empty();
         let needs_allowance = has_work || self.service.restores.full_recipient_count.is_some();
         let max_count = if needs_allowance { self.update_restore_allowance() as usize } else { 0 };
@@ -211,6 +214,18 @@ impl Server<'_> {
         }
     }
 
+    /// Refills an empty `outdated` with the members of one group, because listing them scans the archive.
+    fn queue_outdated_deletion(&mut self) {
+        let Restores { outdated, outdated_deletions, .. } = &mut self.service.restores;
+        while outdated.is_empty()
+            && let Some(name) = outdated_deletions.pop_first()
+        {
+            if self.state.groups.get(&name).is_some_and(|group| group.has_outdated_deletion(&self.state.header)) {
+                *outdated = self.state.list_archived_members(&name);
+            }
+        }
+    }
+
     fn pop_queued_locator(&mut self) -> Option<Locator> {
         let Restores { queue, queued, outdated, .. } = &mut self.service.restores;
         std::iter::from_fn(|| queue.pop_front()).find(|locator| queued.remove(locator).is_some()).or_else(|| {
@@ -240,6 +255,13 @@ impl Server<'_> {
         recipients.iter_mut().for_each(|(locator, archived)| self.record_absent_clock(*locator, archived));
         recipients.sort_unstable_by(|first, second| first.1.group.cmp(&second.1.group));
         let changes: Vec<_> = recipients.iter().map(|(_, next)| (next.group.clone(), next.recipient.peer)).collect();
+        // The restore of a group's last member ends its deferred deletion, so this precedes the entry.
+        let has_outdated_deletion =
+            |name| self.state.groups.get(name).is_some_and(|group| group.has_outdated_deletion(&self.state.header));
+        let outdated_members: Vec<_> = (changes.chunk_by(|first, second| first.0 == second.0))
+            .filter(|members| has_outdated_deletion(&members[0].0))
+            .map(|members| (members[0].0.clone(), members.iter().map(|&(_, peer)| peer).collect()))
+            .collect();
         self.append_lazy_entry(Entry::Restore(recipients));
         for (name, peer) in changes {
             self.service.prefix_check.iter_mut().for_each(|check| check.record_name(&name));
@@ -247,5 +269,6 @@ impl Server<'_> {
             self.schedule_restored_review(&name);
             self.handle_recipient_change(&name, Some(peer));
         }
+        outdated_members.into_iter().for_each(|(name, peers)| self.drop_restored_memberships(&name, peers));
     }
 }

@@ -198,3 +198,18 @@ fn deleted_group_restores_its_archived_members_afterwards_and_leaves_memory() {
     // The harness has one group of its own.
     assert_eq!((statistics.groups, statistics.archived_recipients), (1, 0));
 }
+
+#[test]
+fn outdated_deletion_drops_its_archived_members_on_a_full_disk() {
+    let mut harness = create_archived_members();
+    take_free_space(&mut harness);
+    harness.call_group("chat", Operation::Delete).unwrap();
+    harness.advance_time(6 * PERIOD);
+    assert_eq!(harness.host.statistics().archived_recipients, MEMBER_COUNT);
+    harness.restart_intact_host();
+    harness.disk.set_quota(Some(harness.get_stored_bytes() / 8 * 7));
+    harness.advance_time(4 * PERIOD);
+    let statistics = harness.host.statistics();
+    // The harness has one group of its own.
+    assert_eq!((statistics.groups, statistics.archived_recipients), (1, 0));
+}

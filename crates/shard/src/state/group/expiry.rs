@@ -296,6 +296,13 @@ impl Group {
                 && self.count_outdated_intervals(recipient, header) > 0)
     }
 
+    /// Returns whether a deferred deletion is so old that the memberships it ended are outdated once they are restored.
+    pub fn has_outdated_deletion(&self, header: &Header) -> bool {
+        let first_index = header.generations.get_first_notice_index();
+        self.get_extras().deferred_deletion.is_some_and(|(_, index)| index < first_index)
+            && self.backlog.get_spans_after(0).is_empty()
+    }
+
     fn count_outdated_intervals(&self, recipient: &Recipient, header: &Header) -> usize {
         let delay_millis = recipient.get_first_owed(Sequence::MAX).map_or(0, |_| self.get_expiry_delay(header));
         let notice_clock = header.generations.get_first_notice_clock();
