@@ -35,5 +35,10 @@ def test_deleted_groups_free_a_full_disk(start_cluster):
 
     initial_count = count_archived_members()
     is_freed = poll_until(lambda: count_archived_members() < initial_count / 2, 30, 1)
-    creation = stream.call_operation("create", group="later", members=peers)
-    assert is_freed and creation["type"] == "result", f"{count_archived_members()} archived members remain: {creation}"
+    assert is_freed, f"{count_archived_members()} of {initial_count} archived members remain"
+    assert poll_until(lambda: count_archived_members() == 0, 30, 1), "some archived members remain"
+
+    def create_group():
+        return stream.call_operation("create", group="later", members=peers)["type"] == "result"
+
+    assert poll_until(create_group, 10, 0.5), "the disk stays full"
