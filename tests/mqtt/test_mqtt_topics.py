@@ -211,25 +211,10 @@ def test_unacknowledged_value_is_repeated_until_its_ack(edge):
     assert RawClient(edge, "subscriber").receive_payloads(1) == ["next"]
 
 
+@pytest.mark.known_issue(1536)
 def test_group_is_deleted_with_its_expired_value(edge):
     require(MqttClient(edge, "sensor").publish("sensor", "1", retain=True, MessageExpiryInterval=1) == 0, "a refusal")
     assert poll_until(lambda: edge.send_http("GET", "/v1/groups/sensor")[0] == 404, 10)
-
-
-def test_only_expired_values_are_removed_after_a_restart(edge):
-    edge.create_group("sensor", [edge])
-    sensor = MqttClient(edge, "sensor")
-    for subject, expiry_s in [("expired", 3), ("replaced", 2), ("unexpired", 600)]:
-        assert sensor.publish(f"sensor/{subject}", "1", retain=True, MessageExpiryInterval=expiry_s) == 0
-    assert sensor.publish("sensor/replaced", "2", retain=True) == 0
-    edge.stop_process()
-    edge.start()
-
-    def list_keys():
-        return [entry["key"] for entry in edge.get_json("/v1/groups/sensor/state")["entries"]]
-
-    wait_until(lambda: "expired" not in list_keys(), "the removal of the expired value")
-    assert list_keys() == ["replaced", "unexpired"]
 
 
 def test_new_filter_gets_a_retained_message_of_a_topic_that_is_being_updated(edge):

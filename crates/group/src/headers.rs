@@ -7,9 +7,6 @@ use minicbor::{Decode, Encode};
 /// The size limit of the encoded headers of one message.
 pub const MAX_HEADER_BYTES: usize = 4096;
 
-/// The property with the seconds after which a message is delivered no more, and ceases to be a retained value.
-pub const EXPIRY_PROPERTY: &str = "\0e";
-
 /// What a device's message has besides its payload. A retry has the same, because they count for its idempotency key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Headers {
@@ -38,11 +35,6 @@ impl Headers {
         encode_into(&headers, &mut stored);
         stored.extend_from_slice(payload);
         stored.into()
-    }
-
-    /// Returns the value of [`EXPIRY_PROPERTY`].
-    pub fn find_expiry_seconds(&self) -> Option<u32> {
-        self.properties.iter().find(|(name, _)| name == EXPIRY_PROPERTY)?.1.parse().ok()
     }
 
     /// Returns the headers in the `stored` payload of a message of `sender`, if it has any.

@@ -13,7 +13,7 @@ const IDEMPOTENCY_KEY: &str = "idempotency-key";
 // These names are stored. No user property has one, because MQTT forbids U+0000.
 const QOS: &str = "\0q";
 const UTF8_PAYLOAD: &str = "\0u";
-const EXPIRY_SECONDS: &str = listcast_group::headers::EXPIRY_PROPERTY;
+const EXPIRY_SECONDS: &str = "\0e";
 const CONTENT_TYPE: &str = "\0t";
 const RESPONSE_TOPIC: &str = "\0r";
 const CORRELATION_DATA: &str = "\0c";

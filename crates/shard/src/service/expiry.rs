@@ -12,7 +12,7 @@ use crate::state::group::{Group, Recipient, get_tick_millis};
 use crate::state::hash_ordered_map::HashPrefix;
 use crate::state::member_page::{MAX_PAGE_MEMBER_COUNT, PAGE_MEMBER_COUNT};
 use itertools::Itertools;
-use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation, Sequence};
+use listcast_group::{GroupName, MAX_GROUP_MEMBERS, Operation};
 use listcast_wire::{PeerId, Threshold, ThresholdKind};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -20,8 +20,6 @@ use std::time::Duration;
 
 /// The delay of the review after a change, and of the next question to a live peer whether it has stalled.
 const SHORT_DELAY_MILLIS: u64 = 250;
-/// The shortest delay of a review for expired retained values, which scans all that have an expiry.
-const MIN_VALUE_DELAY_MILLIS: u64 = 1000;
 /// A review takes about 100 ns per recipient, so a large group's reviews after changes take 0.2% of the time.
 const RECIPIENTS_PER_DELAY_MILLISECOND: u64 = 20;
 /// The recipients that the reviews of one step look at, unless one group has more. A group counts as 16.
@@ -127,31 +125,6 @@ impl Server<'_> {
         }
     }
 
-    /// Must follow the send of a retained value.
-    pub(super) fn schedule_value_expiry(&mut self, name: &GroupName, sequence: Sequence) {
-        if let Some(clock) = self.state.groups.get(name).and_then(|group| group.find_value_expiry(sequence)) {
-            self.schedule_value_review(name, clock);
-        }
-    }
-
-    fn schedule_first_value_review(&mut self, name: &GroupName) {
-        if let Some(clock) = self.state.groups[name].find_first_value_expiry() {
-            self.schedule_value_review(name, clock);
-        }
-    }
-
-    fn schedule_value_review(&mut self, name: &GroupName, clock: ClockMillis) {
-        let delay_millis = clock.saturating_sub(self.state.header.clock).max(MIN_VALUE_DELAY_MILLIS);
-        self.schedule_review(name, delay_millis, self.state.header.retention_millis);
-    }
-
-    fn expire_values(&mut self, name: &GroupName) {
-        let first_clock = self.state.groups.get(name).and_then(Group::find_first_value_expiry);
-        if first_clock.is_some_and(|clock| clock < self.state.header.clock) {
-            self.append_untimed_entry(Entry::Device(DeviceEntry::ExpireValues(name.clone()).into()));
-        }
-    }
-
     /// Returns the groups with a predecessor or a history whose messages may cease to be owed by `entry`, outside a review.
     /// The flag says whether the group has a predecessor.
     pub(super) fn list_released_groups(&self, entry: &Entry) -> Vec<(GroupName, bool)> {
@@ -189,7 +162,6 @@ impl Server<'_> {
     fn can_expire(&self, group: &Group) -> bool {
         !group.backlog.get_spans_after(0).is_empty()
             || group.get_former_member_count() > 0
-            || group.has_expiring_values()
             || group.has_deferred_purge()
             || group.has_deferred_deletion()
             || group.get_release_clock(&self.state.header).is_some()
@@ -250,7 +222,6 @@ impl Server<'_> {
                 true => self.schedule_review(name, SHORT_DELAY_MILLIS, self.get_shortest_period(name)),
                 false => self.schedule_restored_review(name),
             }
-            self.schedule_first_value_review(name);
         }
         self.arm_tick();
     }
@@ -281,7 +252,6 @@ impl Server<'_> {
         self.expire_messages(name);
         let is_archiving_unfinished = self.archive_recipients(name);
         self.evict_history(name);
-        self.expire_values(name);
         let (Some(group), header) = (self.state.groups.get(name), &self.state.header) else { return recipient_count };
         let (period_millis, cluster_millis) = (group.get_shortest_period(header), header.retention_millis);
         let expiry_clock = group.find_first_expiry_clock(header);
@@ -298,7 +268,6 @@ impl Server<'_> {
         } else if has_notice {
             self.schedule_review(name, cluster_millis / 4, cluster_millis);
         }
-        self.schedule_first_value_review(name);
         recipient_count
     }
 

@@ -76,8 +76,6 @@ pub(crate) enum DeviceEntry {
         refusal: Refusal,
         max_count: u16,
     },
-    /// Removes the retained values whose expiry has passed. Needs protocol version 6.
-    ExpireValues(GroupName),
 }
 
 /// What the end of a session's last connection has made due.

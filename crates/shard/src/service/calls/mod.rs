@@ -300,9 +300,6 @@ impl Server<'_> {
         self.environment.statistics.send_count += 1;
         SampleId::from_payload(send.payload).into_iter().for_each(|id| self.log.record_sample(id));
         self.schedule_expiry(name);
-        if send.key.is_some() {
-            self.schedule_value_expiry(name, sequence);
-        }
         self.evict_history(name);
         self.send_to_edges(name, (sequence, saved_at_ms), sender, send);
         let fan_out = self.begin_fan_out(name, sequence, saved_at_ms)?;

@@ -74,10 +74,6 @@ impl ShardState {
                 self.update_group((storage, index), &name, |group, header| group.remove_device(device, header));
                 self.delete_unused_group((storage, index), &name);
             }
-            DeviceEntry::ExpireValues(name) => {
-                self.update_group((storage, index), &name, |group, header| group.remove_expired_values(header));
-                self.delete_unused_group((storage, index), &name);
-            }
             DeviceEntry::Acks(name, acks) if self.shard.contains_hash(name.get_hash()) => {
                 let hash = name.get_hash();
                 acks.iter().for_each(|ack| _ = devices.raise_fence((hash, ack.device), ack.epoch, clock));

@@ -94,7 +94,6 @@ pub(super) fn create_device_entry(state: &ShardState, index: u64, random: u64) -
             let refusal = listcast_group::RefusalReason::GroupNotFound.into();
             DeviceEntry::RecordRefusedSend { key: (group.get_hash(), device), digest: random, refusal, max_count: 2 }
         }
-        31 if variety % 4 == 1 => DeviceEntry::ExpireValues(group),
         _ => return None,
     })))
 }

@@ -106,9 +106,6 @@ impl Group {
         let is_removal = || strip_headers(sender, payload).is_empty();
         if let Some(key) = key.as_ref().filter(|_| !self.has_compact_keys(header)) {
             self.set_retained_value(key, (!is_removal()).then_some((sequence, size as u32)));
-            if !is_removal() {
-                self.record_value_expiry(&stored.message, header);
-            }
         } else if let Some(key) = key {
             self.clear_key_lease(key);
             let compaction = self.extras.get_or_insert_default().compaction.get_or_insert_default();

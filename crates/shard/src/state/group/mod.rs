@@ -158,9 +158,6 @@ struct Extras {
     /// when it is restored.
     #[n(27)]
     deferred_deletion: Option<(Sequence, u64)>,
-    /// The clock after which each current retained value with an expiry has expired. It is never empty.
-    #[n(28)]
-    value_expiries: Option<BTreeMap<Sequence, ClockMillis>>,
 }
 
 /// What a group adds to its shard's totals.
@@ -273,9 +270,8 @@ impl Group {
     pub fn get_sizes(&self) -> Sizes {
         let compaction = self.get_compaction();
         let retained_bytes = self.backlog.byte_count.saturating_add(compaction.map_or(0, |next| next.byte_count));
-        let compact_key_bytes = compaction
-            .map_or(0, |next| next.estimate_key_bytes() + self.estimate_lease_bytes() + self.estimate_expiry_bytes())
-            as u64;
+        let compact_key_bytes =
+            compaction.map_or(0, |next| next.estimate_key_bytes() + self.estimate_lease_bytes()) as u64;
         let mut sizes = Sizes {
             recipient_count: (self.members.len() + self.get_former_member_count()) as u64,
             message_count: self.backlog.message_count + compaction.map_or(0, |next| next.sizes.len() as u64),
@@ -429,7 +425,6 @@ impl Group {
             extras.settings.history_ms = 0;
             extras.key_leases = None;
             extras.spanned_values.clear();
-            extras.value_expiries = None;
             extras.compaction.iter_mut().for_each(|compaction| compaction.clear_values());
         }
         self.trim_messages(header);

@@ -3,19 +3,10 @@
 //! A span counts a value while that is owed or in the history, and the [`Compaction`](super::compaction::Compaction) counts
 //! it afterwards. Before protocol version 6, the latter counted every retained publication, until nobody was owed it.
 
+use super::Group;
 use super::backlog::SequenceRange;
 use super::messages::iter_complement;
-use super::{CLOCK_PRECISION_MILLIS, Group};
-use crate::state::Header;
-use crate::state::entry::ClockMillis;
 use listcast_group::Sequence;
-use listcast_group::headers::Headers;
-use listcast_group::protocol::Message;
-
-/// The encoded size of the expiry of a value.
-const EXPIRY_BYTES: usize = 10;
-/// One entry removes at most this many values.
-const MAX_EXPIRED_COUNT: usize = 4096;
 
 impl Group {
     /// Returns whether devices have sent retained values to a group that is not compact. It skips no replaced message.
@@ -46,51 +37,10 @@ impl Group {
         let compaction = extras.compaction.get_or_insert_default();
         let replaced = compaction.remove_key(key, |sequence| self.backlog.find_span(sequence).is_some());
         replaced.iter().for_each(|sequence| _ = extras.spanned_values.remove(sequence));
-        extras.value_expiries.take_if(|clocks| {
-            replaced.iter().for_each(|sequence| _ = clocks.remove(sequence));
-            clocks.is_empty()
-        });
         if let Some((sequence, size)) = value {
             compaction.insert_key(key, sequence);
             extras.spanned_values.insert(sequence, size);
         }
-    }
-
-    /// Must follow the pinning of `value`.
-    pub(super) fn record_value_expiry(&mut self, value: &Message, header: &Header) {
-        let headers = Headers::decode_prefix(value.sender, &value.payload);
-        if let Some(seconds) = headers.and_then(|headers| headers.find_expiry_seconds()) {
-            let clock = header.clock + CLOCK_PRECISION_MILLIS + 1000 * u64::from(seconds);
-            self.extras.get_or_insert_default().value_expiries.get_or_insert_default().insert(value.sequence, clock);
-        }
-    }
-
-    pub(super) fn estimate_expiry_bytes(&self) -> usize {
-        self.get_extras().value_expiries.as_ref().map_or(0, |clocks| EXPIRY_BYTES * clocks.len())
-    }
-
-    pub fn has_expiring_values(&self) -> bool {
-        self.get_extras().value_expiries.is_some()
-    }
-
-    /// Returns the clock after which the value `sequence` has expired.
-    pub fn find_value_expiry(&self, sequence: Sequence) -> Option<ClockMillis> {
-        self.get_extras().value_expiries.as_ref()?.get(&sequence).copied()
-    }
-
-    /// The same, for the first value to expire. It scans the values with an expiry.
-    pub fn find_first_value_expiry(&self) -> Option<ClockMillis> {
-        self.get_extras().value_expiries.as_ref()?.values().min().copied()
-    }
-
-    /// Unpins the values that have expired. It appends no removals, because their receivers know the expiry.
-    pub(in crate::state) fn remove_expired_values(&mut self, header: &Header) {
-        let expired = self.get_extras().value_expiries.iter().flatten().filter(|(_, clock)| **clock < header.clock);
-        let keys = expired.filter_map(|(&sequence, _)| self.get_compaction()?.find_key(sequence));
-        for key in Vec::from_iter(keys.take(MAX_EXPIRED_COUNT).map(str::to_owned)) {
-            self.set_retained_value(&key, None);
-        }
-        self.trim_messages(header);
     }
 
     /// Must accompany the removal of the spans outside `retained`.
