@@ -63,7 +63,7 @@ pub struct OperationError {
     pub outcome: Outcome,
     /// The cause as text.
     pub message: String,
-    /// The group's newest message, with [`ErrorCode::SequenceConflict`].
+    /// The group's newest message, with [`ErrorCode::SequenceConflict`] or the refusal of a member's durable ack beyond it.
     #[serde(default)]
     pub last_sequence: Option<Sequence>,
 }

@@ -54,7 +54,7 @@ export class AckTable {
   #unsentAbsenceAckCount = 0;
   /** The acks beyond what the client has read. They may be invalid, so they count only once they are answered. */
   readonly #unsentRequests = new Map<string, Set<number>>();
-  /** The sequences ascend. A request carries the last, and the others follow if that one is refused. */
+  /** The sequences ascend. A request carries the last, and the valid ones follow if that one is refused. */
   readonly #requests = new Map<number, [string, number[]]>();
   /** The number of times that an ack has risen, and that number at the start of the last successful flush. */
   #version = 0;
@@ -206,7 +206,9 @@ export class AckTable {
     // After these two refusals, the peer has no membership and so nothing to acknowledge.
     else if (frame.code !== "not_member" && frame.code !== "group_not_found") {
       this.handleRefusal(frame);
-      this.requestAck(group, sequences.slice(0, -1));
+      // A later send could make a sequence above `last_sequence` valid before its retry.
+      const validSequences = sequences.slice(0, -1).filter((sequence) => sequence <= (frame.last_sequence ?? 0));
+      this.requestAck(group, validSequences);
     }
     return true;
   }

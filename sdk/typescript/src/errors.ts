@@ -29,7 +29,7 @@ export abstract class OperationError extends Error {
   constructor(
     readonly code: ErrorCode,
     message: string,
-    /** The group's newest message, with the code `sequence_conflict`. */
+    /** The group's newest message, with the code `sequence_conflict` or the refusal of a member's ack beyond it. */
     readonly lastSequence?: number,
   ) {
     super(message);

@@ -191,7 +191,7 @@ impl Inbox {
                 self.waits.remove_durable_ack(token);
                 if membership.has_intervals() {
                     let error = refuse_sequence("ack", &membership.name, sequence, head);
-                    self.waits.results.push_back((token, Err(error)));
+                    self.waits.results.push_back((token, Err(OperationError { last_sequence: Some(head), ..error })));
                 } else {
                     let request = Request::new(membership.name.clone(), Operation::Ack { sequence, event_id });
                     self.waits.void_acks.push((token, Request { timeout, token_id: source.token_id, ..request }));

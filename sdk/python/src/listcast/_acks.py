@@ -63,7 +63,7 @@ class AckTable:
         self._unsent_groups: set[str] = set()
         self._unsent_absence_ack_count = 0
         # The acks beyond what the client has read. They may be invalid, so they count only once they are answered.
-        # A request carries the highest of its sequences. The others follow if that one is refused.
+        # A request carries the highest of its sequences. The valid ones follow if that one is refused.
         self._unsent_requests: dict[str, set[int]] = {}
         self._requests: dict[int, tuple[str, set[int]]] = {}
         # The number of times that an ack has risen, and that number at the unanswered and at the last saved flush.
@@ -183,7 +183,9 @@ class AckTable:
         # After these two refusals, the peer has no membership and so nothing to acknowledge.
         elif error.code not in ("not_member", "group_not_found"):
             self.handle_refusal(error)
-            self.request_ack(group, sequences - {max(sequences)})
+            # A later send could make a sequence above `last_sequence` valid before its retry.
+            max_valid_sequence = min(error.last_sequence or 0, max(sequences) - 1)
+            self.request_ack(group, {sequence for sequence in sequences if sequence <= max_valid_sequence})
         return True
 
     def handle_refusal(self, error: ErrorFrame) -> None:

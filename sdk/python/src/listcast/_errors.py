@@ -12,7 +12,7 @@ class OperationError(Exception):
         super().__init__(code, message)
         self.code = code
         self.message = message
-        # The group's newest message, with the code `sequence_conflict`.
+        # The group's newest message, with the code `sequence_conflict` or the refusal of a member's ack beyond it.
         self.last_sequence = last_sequence
 
     def __str__(self) -> str:
