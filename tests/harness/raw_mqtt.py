@@ -82,15 +82,17 @@ class RawClient:
         receive_maximum: int = 128,
         max_packet_bytes: int | None = None,
         waits_for_connack: bool = True,
+        token: str | None = None,
     ) -> None:
         self.socket = socket.create_connection((node.ip, MQTT_PORT), TIMEOUT)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._stream = self.socket.makefile("rb")
-        flags = 2 * is_clean | 0x0C * (will is not None)
+        flags = 2 * is_clean | 0x0C * (will is not None) | 0xC0 * (token is not None)
         properties = struct.pack(">BIBH", 0x11, 600, 0x21, receive_maximum)
         properties += struct.pack(">BI", 0x27, max_packet_bytes) if max_packet_bytes else b""
         body = encode_string("MQTT") + struct.pack(">BBHB", 5, flags, keep_alive_s, len(properties)) + properties
         body += encode_string(client_id) + (b"\0" + b"".join(map(encode_string, will)) if will else b"")
+        body += b"" if token is None else encode_string("jwt") + encode_string(token)
         self.send_packets(encode_packet(PacketType.CONNECT, body))
         if waits_for_connack:
             answer = self.receive_packet()

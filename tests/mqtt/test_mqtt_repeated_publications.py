@@ -2,7 +2,8 @@
 
 import pytest
 
-from harness.mqtt import add_edge
+from harness import require
+from harness.mqtt import Issuer, add_edge
 from harness.raw_mqtt import PacketType, RawClient, encode_publish
 
 DUP_FLAG = 0x08
@@ -40,6 +41,18 @@ def test_repetition_of_a_refused_publication_follows_no_later_one(edge):
     assert send_publications(client, *packets, is_duplicate=True) == [0x97, 0]
     # The application's retry is a new publication.
     assert send_publications(client, packets[0]) == [0]
+
+
+@pytest.mark.known_issue(1572)
+def test_repetition_of_an_unauthorized_publication_follows_no_later_one(start_cluster, tmp_path):
+    issuer = Issuer(tmp_path / "keys.json")
+    edge = add_edge(start_cluster(init_arguments=["--replicas=1"]), "--mqtt-jwks", issuer.key_file)
+    edge.create_group("lamp", [edge])
+    packets = [encode_publish(f"lamp/{index}", str(index), 2, index) for index in (1, 2)]
+    client = RawClient(edge, "lamp", token=issuer.create_token(publish=["lamp/2"]))
+    require(send_publications(client, *packets) == [0x87, 0], "the token does not refuse only the first publication")
+    send_publications(RawClient(edge, "lamp", token=issuer.create_token()), *packets, is_duplicate=True)
+    assert list(edge.read_retained_messages(["lamp"]).values()) == [b"2"]
 
 
 @pytest.mark.parametrize("change", ["create", "delete"])

@@ -17,6 +17,8 @@ const STEP_LENGTH: Threshold<usize> = Threshold::new(ThresholdKind::Scan, 1024, 
 const CURSOR_SHIFT: u32 = 24;
 /// The usual stored size of a record.
 const RECORD_BYTES: u64 = 160;
+/// The usual stored size of a [`RefusedSend`], rounded up.
+const REFUSED_SEND_BYTES: u64 = 24;
 
 /// The hash of a group's or a session's name, and the device. A split moves the record with that hash.
 pub(crate) type DeviceKey = (u64, PeerId);
@@ -235,11 +237,17 @@ pub(crate) struct DeviceTable {
     pub(super) dirty_keys: BTreeSet<DeviceKey>,
     /// The number of the sessions of each account.
     session_counts: BTreeMap<u64, u32>,
+    /// The total length of [`DeviceRecord::refused_sends`] in `records`.
+    refused_send_count: usize,
 }
 
 impl DeviceRecord {
     fn find_account(&self) -> Option<u64> {
         self.session.as_ref()?.account
+    }
+
+    fn count_refused_sends(&self) -> usize {
+        self.refused_sends.as_ref().map_or(0, Vec::len)
     }
 }
 
@@ -249,7 +257,7 @@ impl DeviceTable {
     }
 
     pub fn estimate_stored_bytes(&self) -> u64 {
-        RECORD_BYTES * self.records.len() as u64
+        RECORD_BYTES * self.records.len() as u64 + REFUSED_SEND_BYTES * self.refused_send_count as u64
     }
 
     pub fn get_record(&self, key: DeviceKey) -> Option<&DeviceRecord> {
@@ -313,9 +321,11 @@ impl DeviceTable {
     ) {
         if let Some(record) = self.records.get_mut(&key) {
             let sends = record.refused_sends.get_or_insert_default();
+            self.refused_send_count -= sends.len();
             sends.retain(|other| other.digest != send.digest);
             sends.drain(..(sends.len() + 1).saturating_sub(max_count.max(1).into()));
             sends.push(send);
+            self.refused_send_count += sends.len();
             record.clock = clock;
             self.dirty_keys.insert(key);
         }
@@ -348,15 +358,18 @@ impl DeviceTable {
         if let Some(record) = self.records.remove(&key) {
             self.dirty_keys.insert(key);
             self.recount_session(record.find_account(), None);
+            self.refused_send_count -= record.count_refused_sends();
         }
     }
 
     pub(super) fn restore_record(&mut self, key: DeviceKey, record: Option<DeviceRecord>) {
         let account = record.as_ref().and_then(DeviceRecord::find_account);
+        self.refused_send_count += record.as_ref().map_or(0, DeviceRecord::count_refused_sends);
         let old = match record {
             Some(record) => self.records.insert(key, record),
             None => self.records.remove(&key),
         };
+        self.refused_send_count -= old.as_ref().map_or(0, DeviceRecord::count_refused_sends);
         self.recount_session(old.and_then(|old| old.find_account()), account);
     }
 
@@ -383,6 +396,8 @@ impl DeviceTable {
             self.recount_session(account, None);
             table.recount_session(None, account);
         }
-        Self { records, ..table }
+        let refused_send_count = records.values().map(DeviceRecord::count_refused_sends).sum();
+        self.refused_send_count -= refused_send_count;
+        Self { records, refused_send_count, ..table }
     }
 }

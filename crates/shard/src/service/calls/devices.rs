@@ -263,7 +263,8 @@ impl Server<'_> {
         match (decision, terms) {
             // A device's group comes and goes with its members, so its deletion says nothing about the key.
             (Err(Refusal { reason: PredecessorKey, value }), _) => Ok((value, None)),
-            (Err(refusal), Some(terms)) if is_final(refusal, terms) => {
+            // The record is no message, so it must take neither the last free space nor the reserve.
+            (Err(refusal), Some(terms)) if is_final(refusal, terms) && self.has_archive_space() => {
                 let (digest, max_count) = (compute_send_digest(device, send), terms.max_unanswered_count);
                 self.append_device_entry(DeviceEntry::RecordRefusedSend { key, digest, refusal, max_count });
                 Err(refusal)
