@@ -79,3 +79,15 @@ def test_repetition_of_an_unsaved_publication_follows_a_namespace_change(edge):
     edge.run_command("namespace", "create", "room/")
     assert send_publications(RawClient(edge, "phone"), packet, is_duplicate=True) == [0]
     assert [len(edge.read_retained_messages([group])) for group in ("room", "room%2F42")] == [0, 1]
+
+
+def test_repetition_right_after_a_namespace_change_is_saved_once(edge):
+    """The connection precedes the change, so the node's MQTT thread still splits the topic as before."""
+    groups, packet = ["room", "room%2F42"], encode_publish("room/42/orders", "order", 2)
+    for group in groups:
+        edge.create_group(group, [edge])
+    assert send_publications(RawClient(edge, "phone"), packet) == [0]
+    client = RawClient(edge, "phone")
+    edge.run_command("namespace", "create", "room/")
+    assert send_publications(client, packet, is_duplicate=True) == [0]
+    assert [len(edge.read_retained_messages([group])) for group in groups] == [1, 0]

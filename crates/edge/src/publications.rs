@@ -35,9 +35,20 @@ struct QueuedSend {
     repeat_terms: Option<RepeatTerms>,
     /// The other groups that may have saved an earlier attempt. Each round asks the last one, instead of sending.
     probes: Vec<(GroupName, DeviceSend)>,
+    /// The lowest topic version that an earlier attempt can have had.
+    first_topic_version: Option<u32>,
 }
 
 impl QueuedSend {
+    /// Must follow each change of `group`, which `probes` omits.
+    fn update_probes(&mut self, tenancy: &Tenancy) {
+        if let (Progress::Sending(send), Some(origin)) = (&self.progress, self.origin)
+            && let Some(topic_version) = self.first_topic_version
+        {
+            self.probes = list_earlier_sends(tenancy, (&self.group, send), TopicOrigin { topic_version, ..origin });
+        }
+    }
+
     /// Returns whether no later send may start.
     fn has_failed(&self) -> bool {
         let Progress::Decided(Err(error)) = &self.progress else { return false };
@@ -81,16 +92,24 @@ impl Publications {
         (is_refusal_fatal, repeat_terms): (bool, Option<RepeatTerms>),
     ) {
         let progress = send.map_or_else(|error| Progress::Decided(Err(error)), Progress::Sending);
-        let probes = Vec::new();
-        self.sends.push_back(QueuedSend { token, group, origin, progress, is_refusal_fatal, repeat_terms, probes });
+        let (probes, first_topic_version) = (Vec::new(), None);
+        self.sends.push_back(QueuedSend {
+            token,
+            group,
+            origin,
+            progress,
+            is_refusal_fatal,
+            repeat_terms,
+            probes,
+            first_topic_version,
+        });
     }
 
     /// Makes the last send search the groups that its topic has had since `topic_version` for an earlier attempt.
     pub fn add_probes(&mut self, tenancy: &Tenancy, topic_version: u32) {
-        if let Some(queued) = self.sends.back_mut().filter(|queued| queued.repeat_terms.is_some())
-            && let (Progress::Sending(send), Some(origin)) = (&queued.progress, queued.origin)
-        {
-            queued.probes = list_earlier_sends(tenancy, (&queued.group, send), TopicOrigin { topic_version, ..origin });
+        if let Some(queued) = self.sends.back_mut().filter(|queued| queued.repeat_terms.is_some()) {
+            queued.first_topic_version = Some(topic_version);
+            queued.update_probes(tenancy);
         }
     }
 
@@ -104,7 +123,8 @@ impl Publications {
         if self.in_flight_count > 0 {
             return;
         }
-        for QueuedSend { group, origin, progress, .. } in &mut self.sends {
+        for queued in &mut self.sends {
+            let QueuedSend { group, origin, progress, .. } = queued;
             if let Some(origin) = origin.as_mut().filter(|origin| origin.topic_version < tenancy.get_topic_version())
                 && let Progress::Sending(send) | Progress::Creating(send) = progress
             {
@@ -115,6 +135,7 @@ impl Publications {
                     }
                     Err(error) => Progress::Decided(Err(error)),
                 };
+                queued.update_probes(tenancy);
             }
         }
     }
@@ -133,7 +154,7 @@ impl Publications {
         let mut absent_groups = Vec::new();
         for (
             position,
-            &(index, QueuedSend { token, group, origin, progress, is_refusal_fatal, repeat_terms, probes }),
+            &(index, QueuedSend { token, group, origin, progress, is_refusal_fatal, repeat_terms, probes, .. }),
         ) in round.iter().enumerate()
         {
             let is_in_group = |(_, other): &&(usize, &QueuedSend)| other.group == *group;
