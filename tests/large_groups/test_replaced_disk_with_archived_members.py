@@ -2,12 +2,9 @@
 
 import time
 
-import pytest
-
 from harness import Stream, generate_peer_id, poll_until
 
 
-@pytest.mark.known_issue(1132, is_intermittent=True)
 def test_replaced_disk_gets_archived_members(start_cluster):
     cluster = start_cluster(3, 1, init_arguments=["--shards=1", "--replicas=3"], is_in_memory=True, disk_mib=64)
     (member,), nodes = cluster.member_nodes, cluster.storage_nodes

@@ -283,6 +283,10 @@ impl Archive {
         self.page_records.find_page(locator.get_row_hash()).filter(|_| locator.is_member())
     }
 
+    pub(super) fn count_unrecorded_pages(&self) -> usize {
+        self.page_lengths.len().saturating_sub(self.page_records.len())
+    }
+
     pub fn lacks_page_records(&self) -> bool {
         self.page_records.len() < self.page_lengths.len()
     }

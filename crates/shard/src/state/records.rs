@@ -1,10 +1,11 @@
 //! The state as a header and records, from which the replicated log makes checkpoints and snapshots.
 
-use super::archive::Locator;
+use super::archive::{Archive, Locator};
 use super::call_history::Caller;
 use super::entry::{Entry, MAX_COUNTER};
 use super::group::{Group, Sizes};
 use super::hash_ordered_map::{END_PREFIX, HashPrefix, get_hash_prefix};
+use super::member_page::MAX_PAGE_MEMBER_COUNT;
 use super::rows::{self, kind};
 use super::{Header, RecordKey, ShardState, legacy};
 use bytes::Bytes;
@@ -22,6 +23,9 @@ const ARCHIVED_BYTES: u64 = 64;
 const NOTICE_BYTES: u64 = 40;
 /// The part of `ARCHIVED_BYTES` that is in a record.
 const LOCATOR_BYTES: u64 = 8;
+/// The usual stored sizes of a page's row without its members, and of each member in it.
+const PAGE_ROW_BYTES: u64 = 32;
+const PAGE_MEMBER_BYTES: u64 = 22;
 
 const PREFETCHED_ENTRY_COUNT: usize = 32;
 
@@ -45,6 +49,20 @@ fn decode_record<T>(
     decode_value: fn(&[u8]) -> Result<T, DecodeError>,
 ) -> Result<Option<T>, StorageError> {
     (!value.is_empty()).then(|| decode_value(value)).transpose().map_err(convert_error)
+}
+
+/// Returns the space that `archive` needs besides its records: its rows and the second copy of its members' records, up to
+/// `ARCHIVED_BYTES` per recipient in total.
+fn estimate_archive_extra_bytes(archive: &Archive) -> u64 {
+    let former_count = archive.get_former_member_count() as u64;
+    let member_count = archive.len() as u64 - former_count;
+    let (record_bytes, row_count) =
+        (archive.page_records.estimate_stored_bytes(), archive.count_unrecorded_pages() as u64);
+    let row_bytes = (ARCHIVED_BYTES - LOCATOR_BYTES) * former_count
+        + PAGE_ROW_BYTES * row_count
+        + PAGE_MEMBER_BYTES * member_count.min(row_count * MAX_PAGE_MEMBER_COUNT as u64);
+    let max_bytes = ((ARCHIVED_BYTES - LOCATOR_BYTES) * archive.len() as u64).saturating_sub(record_bytes);
+    max_bytes.min(row_bytes + record_bytes + LOCATOR_BYTES * member_count)
 }
 
 impl Sizes {
@@ -410,8 +428,7 @@ impl StateMachine for ShardState {
             self.estimate_record_bytes()
                 + self.sizes.reserved_bytes
                 + self.segments.estimate_location_bytes()
-                + ((ARCHIVED_BYTES - LOCATOR_BYTES) * self.archive.len() as u64)
-                    .saturating_sub(self.archive.page_records.estimate_stored_bytes())
+                + estimate_archive_extra_bytes(&self.archive)
                 + self.header.archived_name_length.estimate_total_bytes(self.archive.get_former_member_count())
                 + self.header.generations.get_name_bytes(),
         )
