@@ -6,7 +6,7 @@
 - **Fix:** The device's fence in the group's shard keeps the digests and the refusals of its last such sends, and a repetition gets the same refusal. It keeps 128 in MQTT 5, and as many as the session has open exchanges in MQTT 3.1.1. The digest includes the content, so a client that has lost its state and reuses an identifier loses no other message. At QoS 1, only a PUBLISH with DUP is a repetition, so an application can still retry its key after a refusal. A refusal ends an exchange at QoS 2, so the session keeps the keys of its last 128 refused ones for a PUBLISH with DUP. MQTT 3.1.1 closes at a refusal and saves nothing behind it, so only an absent group counts there.
 - **Test:** tests/mqtt/test_mqtt_repeated_publications.py, `repetition_of_a_dropped_publication_follows_no_later_one` in the scripted simulations, and the checker without that exception.
 - **Cost:** Protocol version 6. Each keyed publication has about 5 more bytes on its way to the primary. A refused one adds an entry to the commit of its refusal, and 24 bytes of memory to the fence, which then lasts for the retention period if its group exists.
-- **Not covered:** A refusal that precedes the decision of the send: by the token, by the size limit, of the group's creation, or for lack of space to restore an archived member. Nor is any refusal on a nearly full disk ([1578](bug-1578-refused-sends-fill-a-disk.md)). The test is `test_repetition_of_an_unauthorized_publication_follows_no_later_one`.
+- **Not covered:** A refusal that precedes the decision of the send: by the token, by the size limit, of the group's creation, or for lack of space to restore an archived member. Nor is any refusal on a nearly full disk ([1578](bug-1578-refused-sends-fill-a-disk.md)), or most repetitions at QoS 1 without DUP ([1577](bug-1577-removal-repeated-without-dup.md)). The test is `test_repetition_of_an_unauthorized_publication_follows_no_later_one`.
 
 ## Other options, by reading
 

@@ -1,10 +1,10 @@
-"""The repetition of a publication at QoS 2 whose PUBREC was lost has the outcome of its first attempt."""
+"""The repetition of a publication whose PUBREC or PUBACK was lost has the outcome of its first attempt."""
 
 import pytest
 
 from harness import require
 from harness.mqtt import Issuer, add_edge
-from harness.raw_mqtt import PacketType, RawClient, encode_publish
+from harness.raw_mqtt import PacketType, RawClient, encode_packet, encode_publish, encode_string
 
 DUP_FLAG = 0x08
 
@@ -91,3 +91,22 @@ def test_repetition_right_after_a_namespace_change_is_saved_once(edge):
     edge.run_command("namespace", "create", "room/")
     assert send_publications(client, packet, is_duplicate=True) == [0]
     assert [len(edge.read_retained_messages([group])) for group in groups] == [1, 0]
+
+
+def encode_keyed_value(payload, packet_id):
+    """Returns a retained PUBLISH at QoS 1 with an `idempotency-key`."""
+    properties = b"\x26" + encode_string("idempotency-key") + encode_string(f"key-{packet_id}")
+    header = encode_string("lamp/state") + bytes([0, packet_id, len(properties)]) + properties
+    return encode_packet(PacketType.PUBLISH, header + payload.encode(), 0b11)
+
+
+def test_keyed_removal_that_is_repeated_without_dup_keeps_a_later_value(edge):
+    """mqtt.js 5.14.1 sets no DUP flag."""
+    for _ in range(2):
+        client = RawClient(edge, "lamp")
+        client.send_packets(encode_keyed_value("", 1), encode_keyed_value("on", 2))
+        client.receive_through(PacketType.PUBACK, 2)
+    reader = RawClient(edge, "reader")
+    reader.subscribe_filters("lamp/#")
+    reader.send_packets(encode_publish("lamp/marker", "marker"))
+    assert reader.receive_payloads(1) == ["on"]

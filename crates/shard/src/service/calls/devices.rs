@@ -245,9 +245,13 @@ impl Server<'_> {
         row: StoredRow,
     ) -> Decision {
         let device = key.1;
+        let is_repetition = terms.is_some_and(|terms| terms.is_repetition);
+        // A removal that has found no group is complete, so its key is not retried. Some clients mark no repetition.
+        let is_removal = terms.is_some() && send.key.is_some() && strip_headers(device, &send.payload).is_empty();
         // A new attempt with the same key may have been saved since the refusal.
-        if terms.is_some_and(|terms| terms.is_repetition)
+        if (is_repetition || is_removal)
             && let Some(refusal) = self.state.devices.find_refusal(key, || compute_send_digest(device, send))
+            && (is_repetition || refusal.reason == GroupNotFound)
             && self.find_key_verdict(device, call, &row).is_none()
         {
             return Err(refusal);
