@@ -51,5 +51,5 @@ No audit found a wrong, repeated or reordered delivery. **The run does not show 
 ## What stands in the way
 
 - **Everybody asks the same seven controllers, over the socket that their consensus uses.** 150,000 first hellos arrive within 20 s, and a leader can answer 4,000 a second.
-- **Members ask as early as replicas.** A member of a large stored directory could wait in proportion to its size before its first request. That would delay each single restart too, unless a neighbor tells it that the cluster runs. Nothing of this was built.
+- **Members ask as early as replicas.** A member of a large stored directory could wait in proportion to its size before its first request. That would delay each single restart too, unless a neighbor tells it that the cluster runs. [That was built later](admission-pacing.md).
 - **The tail of the main job** is that of the machines from which the hypervisor takes a fifth or more.

@@ -8,6 +8,6 @@
 
 **Fix.** The leader does not count the delay of its own heartbeat as silence, and waits for a follower three times as long as that follower's longest recent gap, up to 5 s. A voter that has answered a survey counts as running until it reports otherwise. Without an ended voter, a running majority has 15 s to elect a leader instead of 5.
 
-**Cost.** A leader that is cut off after a time of lateness steps down up to 5 s later. Raft's messages still share the node's socket and thread, and the fleet's case has not been run again.
+**Cost.** A leader that is cut off after a time of lateness steps down up to 5 s later. **Open:** Raft's messages still share the node's socket and thread. [Pacing the admissions](../admission-pacing.md) cut the full fleet's first election after a restart from 45 s to 11, but its leader lost the majority later.
 
 **Test.** `leader_keeps_its_term_beside_late_followers` in crates/controller.
