@@ -5,7 +5,7 @@ The obvious rule, that a successor's node needs a secret which names a successor
 
 **Decision.** Only its own secret moves a node to a successor, and nothing moves it back.
 
-- A directory records in `predecessor.id` that it belongs to a successor. A restore writes that file, and so does any node that has joined with only secrets that name the successor. From then on, each secret must name a successor, and not the backup's.
+- A directory records in `predecessor.id` that it belongs to a successor. A restore writes that file, and so does any node that has joined with only secrets that name the successor, once protocol version 6 is active ([1455](bugs/bug-1455-rollback-and-rotation.md)). From then on, each secret must name a successor, and not the backup's.
 - Every start and every reload checks that. A reload also checks the accepted secret, even if the process has started with it.
 - A controller log without a final ID treats a successor's ID as that of another cluster, as a log with one always has.
 
@@ -23,5 +23,4 @@ These were compared by reading.
 
 ## Limits
 
-- A directory that has last run with 0.5.0 has no file, and equals one whose secret was rotated. It starts with the live secret. The rule for the log protects a live node of 0.6.0 from it, and from a node that has crashed between its admission and the write of the file.
-- A node that was stopped while only nodes of 0.5.0 rotated the secret without the prefix refuses the new one. Deleting `predecessor.id` lets it start.
+- A directory that has not seen version 6 has no file, and equals one whose secret was rotated. It starts with the live secret. The rule for the log protects a live node of 0.6.0 from it, and from a node that has crashed between its admission and the write of the file.

@@ -274,11 +274,7 @@ impl Node {
     /// other peers. It refuses to skip a step of a rotation. After an error nothing has changed.
     pub async fn reload_secret(&self) -> Result<SecretFingerprints, OperationError> {
         let (secret_file, data_directory) = (self.0.secret_file.clone(), self.0.data_directory.clone());
-        let secrets = run_blocking(move || {
-            let secrets = Secrets::read_files(&secret_file)?;
-            secrets.check_succession(&data_directory).map(|()| secrets)
-        })
-        .await;
+        let secrets = run_blocking(move || Secrets::read_files(&secret_file)?.check_succession(&data_directory)).await;
         let secrets = secrets.map_err(|error| OperationError::refused(ErrorCode::InvalidRequest, error.to_string()))?;
         self.call(|reply| Command::SetSecrets(secrets, reply)).await
     }

@@ -95,7 +95,9 @@ impl HintWriter {
         let (data_directory, directory_file) = (self.data_directory.clone(), self.directory_file.clone());
         let stored_version = directory_file.lock().unwrap_or_else(PoisonError::into_inner).version();
         let deltas = stored_version.and_then(|version| peer.encode_deltas_after(version));
-        let is_in_successor = secrets.get_common_successor_id().is_some_and(|id| directory.final_id() == Some(id));
+        // Until then, the node can go back to release 0.5.0, which rotates secrets without their prefix.
+        let successor_id = secrets.get_common_successor_id().filter(|_| directory.is_version_6_active());
+        let is_in_successor = successor_id.is_some_and(|id| directory.final_id() == Some(id));
         Some(BlockingTask::start(move || {
             if is_in_successor && let Err(error) = data_directory.record_succession() {
                 tracing::warn!(%error, "cannot record that this node has joined a successor cluster");

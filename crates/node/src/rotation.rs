@@ -22,6 +22,7 @@ pub struct SecretFingerprints {
 pub(crate) struct Secrets {
     pub(crate) current: Vec<u8>,
     accepted: Option<Vec<u8>>,
+    is_swap_refused: bool,
 }
 
 impl Secrets {
@@ -29,17 +30,15 @@ impl Secrets {
         let path = secret_file.with_added_extension("accepted");
         let current = read_secret(secret_file)?;
         let is_rotating = path.try_exists().map_err(NodeError::for_file("read", &path))?;
-        Ok(Self { current, accepted: is_rotating.then(|| read_secret(&path)).transpose()? })
+        Ok(Self { current, accepted: is_rotating.then(|| read_secret(&path)).transpose()?, is_swap_refused: false })
     }
 
-    /// Fails if the node in `data_directory` would not start with these secrets, now or after their swap.
-    pub(crate) fn check_succession(&self, data_directory: &Path) -> Result<(), NodeError> {
+    /// Fails if the node in `data_directory` would not start with these secrets. Notes whether it would after their swap.
+    pub(crate) fn check_succession(mut self, data_directory: &Path) -> Result<Self, NodeError> {
         check_secret_succession(data_directory, &self.current)?;
-        match (ClusterSecret::from_bytes(&self.current).get_successor_hash(), &self.accepted) {
-            (Some(hash), Some(secret)) => check_secret_succession(data_directory, secret)
-                .map_err(|_| NodeError::MissingSecretPrefix(ClusterSecret::format_rotated_prefix(hash))),
-            _ => Ok(()),
-        }
+        self.is_swap_refused =
+            self.accepted.as_deref().is_some_and(|secret| check_secret_succession(data_directory, secret).is_err());
+        Ok(self)
     }
 
     /// Returns the final ID of the successor that all secrets name. Release 0.5.0 has rotated secrets without a prefix.
@@ -67,10 +66,14 @@ impl Secrets {
         }
         // Only the secret tells a peer that is still in the predecessor to move.
         if is_rotation_step
-            && let Some(secret) = next.accepted.as_deref().filter(|secret| !self.accepts_secret(secret))
+            && let Some(secret) =
+                next.accepted.as_deref().filter(|secret| next.is_swap_refused || !self.accepts_secret(secret))
             && let Some(prefix) = peer
                 .get_directory()
                 .and_then(|directory| directory.get_successor_hash())
+                .or_else(|| {
+                    ClusterSecret::from_bytes(&next.current).get_successor_hash().filter(|_| next.is_swap_refused)
+                })
                 .map(ClusterSecret::format_rotated_prefix)
             && !secret.starts_with(prefix.as_bytes())
         {
