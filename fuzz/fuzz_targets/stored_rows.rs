@@ -2,7 +2,7 @@
 //! an archived former member, a message and an idempotency key.
 #![no_main]
 
-use listcast_fuzz::harness::Harness;
+use listcast_fuzz::harness::{Harness, create_peer_options};
 use listcast_fuzz::restart::{read_contents, reopen_disk, restart_peer};
 use listcast_fuzz::{apply_edit, iter_steps};
 use listcast_group::{GroupUpdate, Operation};
@@ -19,7 +19,10 @@ const ABSENT_PEERS: [Option<PeerId>; 3] = [Some(PeerId([1; 16])), Some(PeerId([2
 
 /// The disks of a peer that has archived [`ABSENT_PEERS`], and the rows of its shard storage.
 static FIXTURE: LazyLock<([MemoryDisk; 2], Vec<Row>)> = LazyLock::new(|| {
-    let mut harness = Harness::start_cluster();
+    // From protocol version 6 on, a page of archived members is a record.
+    let mut options = create_peer_options();
+    options.release.protocols.max = 5;
+    let mut harness = Harness::start_cluster_with_options(options);
     let [first, second, third] = ABSENT_PEERS;
     let operations = [
         create_retention_update(Some(1000)),

@@ -1,9 +1,9 @@
 //! A running peer, and admitted neighbors that send it arbitrary frames. The fuzz targets use this file too.
 
-use listcast_directory::ClusterSettings;
 use listcast_directory::control::{AdmissionRequest, ToController};
+use listcast_directory::{ClusterSettings, Directory};
 use listcast_group::{Event, GroupName, Operation, OperationError, Request, Response};
-use listcast_peer::{Peer, PeerOptions, create_cluster};
+use listcast_peer::{Peer, PeerOptions, create_cluster_from};
 use listcast_storage::{CrashOutcome, MemoryDisk, MemoryStorage};
 use listcast_transport::{ClusterSecret, Destination, Identity, Transport, TransportEvent};
 use listcast_wire::{Endpoint, Lane, Time, encode};
@@ -65,10 +65,15 @@ pub struct Harness {
 
 impl Harness {
     pub fn start_cluster() -> Self {
+        Self::start_cluster_with_options(create_peer_options())
+    }
+
+    pub fn start_cluster_with_options(options: PeerOptions) -> Self {
         let settings =
             ClusterSettings { replica_count: 1, write_quorum: 1, initial_shard_count: 1, ..Default::default() };
-        let (options, mut storage) = (create_peer_options(), MemoryStorage::new());
-        create_cluster(&mut storage, options.identity_seed, CLUSTER_ID, settings);
+        let mut storage = MemoryStorage::new();
+        let directory = Directory::new(CLUSTER_ID, settings).with_active_version(options.release.protocols.max);
+        create_cluster_from(&mut storage, Identity::from_seed(options.identity_seed).peer_id(), directory);
         let image = storage.get_disk().capture_image(CrashOutcome::KEEP_ALL);
         let (shard_storage, controller_storage) = (MemoryStorage::new(), MemoryStorage::open_automatic(image));
         let disks = [shard_storage.get_disk(), controller_storage.get_disk()];
