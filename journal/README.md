@@ -22,6 +22,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 ## Decisions: delivery and flow control
 
 - [Admission control](admission-control.md)
+- [Pacing the admissions after a restart](admission-pacing.md)
 - [One mechanism for catching up](catch-up.md)
 - [Overload that fed itself](congestion-collapse.md)
 - [A window for the fan-out of a large group](fan-out-window.md)
@@ -82,6 +83,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [A recovered cluster is a successor](successor-clusters.md)
 - [What a successor takes from the peers that move to it](successor-inheritance.md)
 - [The keys of a successor](successor-keys.md)
+- [Which secrets a node of a successor takes](successor-secrets.md)
 
 ## Decisions: clients and features
 
@@ -130,6 +132,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 
 ## Decisions: operations and others
 
+- [The audit of `init`, backups, restores and the routes](audit-of-commands.md)
 - [The cost of a refusal](cheap-refusals.md)
 - [Telling members and edges of a deletion](deletion-notices.md)
 - [The queue of erasures](erasure-queue.md)

@@ -476,7 +476,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 846 | [One slow member keeps its site's fast members from catching up](bug-846-slow-member-delays-fast-members.md) |
 | 847 | [After a short partition, a page of a small state had one entry](bug-847-small-page-is-shortened-after-partition.md) |
 | 848 | [A node stayed ready after an orderly stop of all storage nodes](bug-848-node-stays-ready-after-orderly-stop.md) |
-| 849 | [Each reader's first page can time out on a slow link (open)](bug-849-first-page-times-out-on-slow-link.md) |
+| 849 | [Each reader's first page could time out on a slow link](bug-849-first-page-times-out-on-slow-link.md) |
 | 850 | [An idle peer's first write after a cut ends as unknown (open)](bug-850-idle-peer-send-after-cut-is-unknown.md) |
 | 851 | [A site with few busy groups never catches up on a nearly full link](bug-851-site-with-few-busy-groups-never-catches-up.md) |
 | 852 | [A distant member whose link one group nearly fills never catches up (open)](bug-852-nearly-full-distant-link-never-catches-up.md) |
@@ -551,7 +551,14 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1123 | [A decommission that waits for space writes 3 MB/s](bug-1123-blocked-decommission-writes-forever.md) |
 | 1124 | [The write-ahead log stopped with up to 255 KiB free](bug-1124-log-stops-before-last-blocks.md) |
 | 1125 | [A failover of three replicas waited for a snapshot](bug-1125-failover-waits-for-snapshot.md) |
-| 1126 | [The removal of leased keys fills a disk to its last byte (open)](bug-1126-leased-keys-fill-the-disk.md) |
+| 1126 | [The removal of leased keys filled a disk to its last byte](bug-1126-leased-keys-fill-the-disk.md) |
+| 1127 | [Sends to a recreated compact group stalled its shard](bug-1127-recreated-compact-group-stalls-shard.md) |
+| 1128 | [At `max_bytes`, each refused send visited every member](bug-1128-refused-sends-scan-members.md) |
+| 1129 | [Each retransmission of a send visited every member](bug-1129-retransmitted-sends-scan-members.md) |
+| 1130 | [Each summary of a group visited every member](bug-1130-summaries-scan-members.md) |
+| 1131 | [Deleting the groups of archived members did not free a full disk](bug-1131-deleted-groups-keep-full-disk.md) |
+| 1132 | [A replaced disk of the same size gets no replica of many archived members (open)](bug-1132-archive-estimate-refuses-replica.md) |
+| 1133 | [Each summary of a compact group visits every key (open)](bug-1133-summaries-scan-compact-keys.md) |
 | 1201 | [A short outage of a segment's holders destroys its messages and keys](bug-1201-rebuild-from-dropped-rows.md) |
 | 1202 | [A drain or decommission accepts a holder that runs without storage](bug-1202-last-copy-on-a-peer-without-storage.md) |
 | 1203 | [`peer revoke` bans the holders of last copies](bug-1203-revocation-of-an-absent-holder.md) |
@@ -569,6 +576,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1215 | [A repeated release deleted the last copy of a segment](bug-1215-repeated-release-deletes-last-copy.md) |
 | 1216 | [One backup whose reads hung stalled every new copy of its shard](bug-1216-hung-backup-stalls-copies.md) |
 | 1217 | [On slow disks, a shard with archived members got no new replica](bug-1217-snapshot-with-slow-reads.md) |
+| 1218 | [With syncs of 2.6 s on all disks, primaries changed and sends fail (partly open)](bug-1218-primaries-change-during-slower-syncs.md) |
 | 1301 | [A member's node or an edge delivers a deleted value once its key has been replaced](bug-1301-replaced-value-unmasked.md) |
 | 1302 | [With 64 or more slow members, a relay's crash loses the notice of a deletion](bug-1302-lost-deletion-notice.md) |
 | 1303 | [Deleting a key's current value gives followers different states at one sequence](bug-1303-deleted-value-splits-state.md) |
@@ -583,6 +591,9 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1312 | [A slow MQTT subscriber gets a deleted retained value](bug-1312-deleted-value-waits-at-edge.md) |
 | 1313 | [Nothing sealed is erased while one of three disks fails its reads](bug-1313-unreadable-disk-stops-erasure.md) |
 | 1314 | [A deleted payload stayed in an undone row of a former primary](bug-1314-undone-row-keeps-payload.md) |
+| 1315 | [At the limit of deleted messages, each refusal took 10 ms](bug-1315-refused-deletions-stall-shard.md) |
+| 1316 | [A segment whose removal had failed stayed until the next start](bug-1316-failed-unlink-not-retried.md) |
+| 1317 | [Each deletion of a message visited every member](bug-1317-deletions-scan-offline-members.md) |
 | 1401 | [A rehearsal replaced and deleted the live cluster's backups](bug-1401-rehearsal-replaces-live-backups.md) |
 | 1402 | [Two backups at once left none that could be restored](bug-1402-concurrent-backups.md) |
 | 1403 | [A backup succeeded over a damaged file, and `--verify` named only the first](bug-1403-backup-over-damaged-file.md) |
@@ -608,7 +619,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1423 | [A successor revived revoked tokens and kicked users](bug-1423-successor-revives-tokens.md) |
 | 1424 | [A successor undid an activation, and a drain then moved no segments](bug-1424-successor-undoes-activation.md) |
 | 1425 | [A successor undid a home site, and its groups vanished](bug-1425-successor-undoes-home-site.md) |
-| 1427 | [Giving up a backlog ended the memberships of long-absent members (open)](bug-1427-given-up-backlog-ends-memberships.md) |
+| 1427 | [Giving up a backlog ended the memberships of long-absent members](bug-1427-given-up-backlog-ends-memberships.md) |
 | 1428 | [Sequences recurred after restores that look like a restart (partly open)](bug-1428-sequences-recur.md) |
 | 1429 | [A controller that had missed the activation never started with the new release](bug-1429-outdated-controller-log-is-fatal.md) |
 | 1430 | [A restored backup of 0.5.0 told no MQTT session of the restore](bug-1430-restore-keeps-old-protocol-version.md) |
@@ -624,7 +635,18 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1440 | [An undone leave gave no notice while its ack was unconfirmed](bug-1440-undone-leave-without-ack.md) |
 | 1441 | [A purge after a restore hid the `lost` gap](bug-1441-purge-hides-lost-gap.md) |
 | 1442 | [A rehearsal's node that restarts with the live secret takes over a single node](bug-1442-rehearsal-restarts-with-live-secret.md) |
-| 1443 | [A node that has joined a rehearsal stops a single live node (open)](bug-1443-joined-rehearsal-node.md) |
+| 1443 | [A node that had joined a rehearsal stopped a single live node](bug-1443-joined-rehearsal-node.md) |
+| 1444 | [A rehearsal's removals were repeated in the real restore](bug-1444-rehearsal-removes-members.md) |
+| 1445 | [A member that had missed a restore passed no revocation on to the next one](bug-1445-ancestor-passes-on-no-revocation.md) |
+| 1446 | [A restart let a successor rotate to a secret that its restored node then refused](bug-1446-restart-skips-prefix-check.md) |
+| 1447 | [A later part of a restore deleted a linked `controller/`](bug-1447-restore-deletes-linked-store.md) |
+| 1449 | [A forced recovery gave up peers that had run during the command](bug-1449-controller-restart-hides-running-peers.md) |
+| 1450 | [A rotation to the secret of another successor stopped the cluster](bug-1450-rotation-to-foreign-prefix.md) |
+| 1452 | [A recovery of old disks exited with 0, and announced no loss](bug-1452-accepted-loss-is-not-announced.md) |
+| 1453 | [`cluster upgrade` omitted the peers that had been down for ten minutes](bug-1453-upgrade-omits-long-absent-peers.md) |
+| 1454 | [A successor does not regain the groups of a second home site](bug-1454-second-home-site.md) |
+| 1455 | [A successor's node could not be upgraded after a rollback and a rotation](bug-1455-rollback-and-rotation.md) |
+| 1456 | [A leftover accepted secret blocked the move to a further successor](bug-1456-leftover-accepted-secret.md) |
 | 1501 | [A resumed QoS 2 publication completes, and is never saved](bug-1501-resumed-qos-2-publication.md) |
 | 1502 | [An UNSUBSCRIBE or an expiry drops started deliveries, and a pending UNSUBSCRIBE hides gaps](bug-1502-unsubscribe-drops-deliveries.md) |
 | 1503 | [A subscribe that overlaps a `removed` notice is forgotten](bug-1503-subscribe-overlaps-removal.md) |
@@ -689,13 +711,17 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1562 | [A session that 0.5.0 has served ends as unconfirmed](bug-1562-stale-unconfirmed-session.md) |
 | 1563 | [The releases after a restore stall Paho and overrun mqtt.js](bug-1563-releases-stall-stock-clients.md) |
 | 1564 | [A QoS 2 publication is saved twice after its group was created again](bug-1564-repetition-to-a-later-group.md) |
-| 1565 | [The claim of a closed connection continues while its thread is late (open)](bug-1565-claim-of-a-late-thread.md) |
+| 1565 | [The claim of a closed connection continues while its thread is late](bug-1565-claim-of-a-late-thread.md) |
 | 1566 | [The PUBREL of a purged delivery passes that of an earlier one](bug-1566-release-passes-a-repetition.md) |
 | 1567 | [A yielding claim that is delayed erases a later session](bug-1567-delayed-yielding-claim.md) |
 | 1568 | [After a reboot, a repetition without the DUP flag is saved twice](bug-1568-repetition-without-dup.md) |
 | 1569 | [After a reboot, mosquitto_sub repeats a message and lags by one](bug-1569-mosquitto-after-a-reboot.md) |
-| 1570 | [The PUBREL of an oversized repetition passes earlier ones (open)](bug-1570-release-of-an-oversized-repetition.md) |
-| 1571 | [After a reboot, an earlier removal ends a later filter (open)](bug-1571-removal-ends-a-later-filter.md) |
+| 1570 | [The PUBREL of an oversized repetition passes earlier ones](bug-1570-release-of-an-oversized-repetition.md) |
+| 1571 | [After a reboot, an earlier removal ends a later filter](bug-1571-removal-ends-a-later-filter.md) |
+| 1572 | [The repetition of a dropped publication follows later ones](bug-1572-repetition-of-a-dropped-publication.md) |
+| 1573 | [A steady device gets an `expired` gap after a short outage](bug-1573-steady-device-gets-a-gap.md) |
+| 1574 | [A publication at QoS 2 is saved again after a change of the namespaces](bug-1574-repetition-after-a-namespace-change.md) |
+| 1575 | [An expired value leaves a group's state without a sequence](bug-1575-state-changes-without-a-sequence.md) |
 | 1601 | [A refused send dropped history](bug-1601-refused-send-drops-history.md) |
 | 1602 | [Lowering `max_bytes` dropped the whole history, or left it above the limit](bug-1602-max-bytes-drops-whole-history.md) |
 | 1603 | [A message was dropped at its last ack, although its group had a history](bug-1603-history-counts-from-send.md) |
@@ -744,6 +770,10 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1730 | [An ignored message does not expire while its worker keeps subscribing again](bug-1730-crash-loop-postpones-expiry.md) |
 | 1731 | [A steady reader gets an `expired` gap after a short outage of its node](bug-1731-short-outage-expires-steady-reader.md) |
 | 1732 | [A request for receipts behind an unanswered ack ended after its deadline](bug-1732-query-ends-late-behind-ack.md) |
+| 1733 | [A library loses a valid ack that has waited with an invalid one](bug-1733-invalid-ack-replaces-queued-one.md) |
+| 1734 | [A team's steady reader gets a gap during the outage of another shard](bug-1734-deferred-acks-are-no-progress.md) |
+| 1735 | [A restarting worker's delayed acks postpone the expiry of a message that it ignores](bug-1735-ack-delay-postpones-expiry.md) |
+| 1736 | [A library's retries of invalid acks acknowledge later messages](bug-1736-retried-acks-pass-later-messages.md) |
 | 1801 | [Refused commands had taken effect](bug-1801-refused-command-has-an-effect.md) |
 | 1802 | [A revoked token purges a group through a node that was cut off](bug-1802-revoked-token-through-cut-off-node.md) |
 | 1803 | [A decommission takes the controllers' majority](bug-1803-decommission-counts-silent-voters.md) |
@@ -759,3 +789,9 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1813 | [A revoked token's acks and transient sends take effect after a partition](bug-1813-revoked-token-acks-after-partition.md) |
 | 1814 | [`token revoke` with the token of another cluster revokes a local one](bug-1814-foreign-token-revokes-a-local-one.md) |
 | 1815 | [A recovery that had succeeded was reported as refused](bug-1815-successful-recovery-is-refused.md) |
+| 1816 | [A partial recovery of many shards exited with 3](bug-1816-partial-recovery-is-reported-as-refused.md) |
+| 1817 | [A PATCH with null succeeds without an effect](bug-1817-null-setting-has-no-effect.md) |
+| 1818 | [A backup exits with 3 after it has written files](bug-1818-backup-is-refused-after-writes.md) |
+| 1819 | [The Kubernetes manifests miss an expired lease and a drain](bug-1819-kubernetes-restarts.md) |
+| 1820 | [`init --seed` created a second cluster during a rotation of the secret](bug-1820-init-ignores-accepted-secret.md) |
+| 1821 | [A member on a hung disk fails its stop](bug-1821-counters-delay-a-stop.md) |
