@@ -40,7 +40,7 @@ The first guess was that a constant rate is enough. A leader that is four times 
 
 ## A tenth of the fleet
 
-Three alternating runs on one set of 50 machines, both builds profile-guided. The earlier one is 3f8b5971, and the later one e8178589, which also has the other fixes between them. Every delivery was right, and none was missing.
+Three alternating runs on one set of 50 machines, both builds profile-guided. The earlier one is 3f8b5971, and the later one 3c66295e with the pacing of 221d8356 and e8178589, so it also has the other fixes between them. Every delivery was right, and none was missing.
 The benchmark gave the new leader a niceness lower by 10.
 
 | Acknowledged, % | Before | Paced |
@@ -54,7 +54,7 @@ In the first paced run, the controllers needed a recovery after the restart of 3
 
 ## The full fleet
 
-One run of e8178589 on 500 machines, with the set-up of [the earlier run](fleet-0.6.0.md), but without its burst and its surge. These machines were faster: the floor's p50 was 42 ms instead of 65.
+One run of the later build on 500 machines, with the set-up of [the earlier run](fleet-0.6.0.md), but without its burst and its surge. These machines were faster: the floor's p50 was 42 ms instead of 65.
 In 25 s of 500,000 sends/s with churn, 99.970% were acknowledged, with a p50 of 48 ms and a p99 of 393 ms. The cold start took 84 s.
 
 | After the restart of all | Before | Paced |

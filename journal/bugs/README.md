@@ -557,7 +557,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1129 | [Each retransmission of a send visited every member](bug-1129-retransmitted-sends-scan-members.md) |
 | 1130 | [Each summary of a group visited every member](bug-1130-summaries-scan-members.md) |
 | 1131 | [Deleting the groups of archived members did not free a full disk](bug-1131-deleted-groups-keep-full-disk.md) |
-| 1132 | [A replaced disk of the same size gets no replica of many archived members (open)](bug-1132-archive-estimate-refuses-replica.md) |
+| 1132 | [A replaced disk of the same size got no replica of many archived members](bug-1132-archive-estimate-refuses-replica.md) |
 | 1133 | [Each summary of a compact group visits every key (open)](bug-1133-summaries-scan-compact-keys.md) |
 | 1201 | [A short outage of a segment's holders destroys its messages and keys](bug-1201-rebuild-from-dropped-rows.md) |
 | 1202 | [A drain or decommission accepts a holder that runs without storage](bug-1202-last-copy-on-a-peer-without-storage.md) |
@@ -577,6 +577,8 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1216 | [One backup whose reads hung stalled every new copy of its shard](bug-1216-hung-backup-stalls-copies.md) |
 | 1217 | [On slow disks, a shard with archived members got no new replica](bug-1217-snapshot-with-slow-reads.md) |
 | 1218 | [With syncs of 2.6 s on all disks, primaries changed and sends fail (partly open)](bug-1218-primaries-change-during-slower-syncs.md) |
+| 1219 | [The fix of 352 prolonged the pause of shards with deletions](bug-1219-headroom-after-deletions.md) |
+| 1220 | [After a common hang, hung followers were replaced late](bug-1220-common-hang-delays-replacements.md) |
 | 1301 | [A member's node or an edge delivers a deleted value once its key has been replaced](bug-1301-replaced-value-unmasked.md) |
 | 1302 | [With 64 or more slow members, a relay's crash loses the notice of a deletion](bug-1302-lost-deletion-notice.md) |
 | 1303 | [Deleting a key's current value gives followers different states at one sequence](bug-1303-deleted-value-splits-state.md) |
@@ -718,10 +720,13 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1569 | [After a reboot, mosquitto_sub repeats a message and lags by one](bug-1569-mosquitto-after-a-reboot.md) |
 | 1570 | [The PUBREL of an oversized repetition passes earlier ones](bug-1570-release-of-an-oversized-repetition.md) |
 | 1571 | [After a reboot, an earlier removal ends a later filter](bug-1571-removal-ends-a-later-filter.md) |
-| 1572 | [The repetition of a dropped publication follows later ones](bug-1572-repetition-of-a-dropped-publication.md) |
+| 1572 | [The repetition of a dropped publication follows later ones (one part is open)](bug-1572-repetition-of-a-dropped-publication.md) |
 | 1573 | [A steady device gets an `expired` gap after a short outage](bug-1573-steady-device-gets-a-gap.md) |
 | 1574 | [A publication at QoS 2 is saved again after a change of the namespaces](bug-1574-repetition-after-a-namespace-change.md) |
 | 1575 | [An expired value leaves a group's state without a sequence](bug-1575-state-changes-without-a-sequence.md) |
+| 1576 | [A repetition right after a change of the namespaces is saved twice](bug-1576-repetition-during-a-namespace-change.md) |
+| 1577 | [A removal that is repeated without the DUP flag erases a later value](bug-1577-removal-repeated-without-dup.md) |
+| 1578 | [The records of dropped publications fill a disk at its limit](bug-1578-refused-sends-fill-a-disk.md) |
 | 1601 | [A refused send dropped history](bug-1601-refused-send-drops-history.md) |
 | 1602 | [Lowering `max_bytes` dropped the whole history, or left it above the limit](bug-1602-max-bytes-drops-whole-history.md) |
 | 1603 | [A message was dropped at its last ack, although its group had a history](bug-1603-history-counts-from-send.md) |

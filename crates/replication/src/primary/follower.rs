@@ -8,7 +8,7 @@ use crate::copy::ShardCopy;
 use crate::environment::Environment;
 use crate::log::{Batch, Log};
 use crate::message::{Ack, Body, DiskReport, IntactLog, RequiredSpace, ToBackup, ToPrimary};
-use crate::snapshot::{MAX_WHOLE_STATE_BYTES, SnapshotSender};
+use crate::snapshot::{SnapshotSender, can_log_whole_state};
 use bytes::Bytes;
 use listcast_directory::{Assignment, Context, Epoch, LogPosition, ShardId};
 use listcast_wire::{Backoff, Endpoint, Lane, PeerIndex, RoundTripEstimator, Time};
@@ -319,9 +319,7 @@ impl Follower {
     /// Returns whether a snapshot, which omits the committed rows, would reach the end of the log sooner: the window is full
     /// of such rows, and the state is small enough to become durable without a checkpoint.
     fn can_skip_backlog<M: StateMachine>(&self, copy: &ShardCopy<M>) -> bool {
-        self.received_index < self.sent_index
-            && self.sent_index < copy.commit_index
-            && copy.state.estimate_record_bytes() <= MAX_WHOLE_STATE_BYTES
+        self.received_index < self.sent_index && self.sent_index < copy.commit_index && can_log_whole_state(&copy.state)
     }
 
     /// Starts a new round if the follower's log has become known, or if it can no longer be served in this one. A
@@ -451,8 +449,7 @@ impl Follower {
         }
         let is_request_due = self.is_required && (is_retry || self.headroom_waiting_since != self.waiting_since);
         // A larger state may need a checkpoint for a snapshot, which the rows in the headroom would prolong.
-        if is_request_due && !self.can_skip_backlog(copy) && copy.state.estimate_record_bytes() <= MAX_WHOLE_STATE_BYTES
-        {
+        if is_request_due && !self.can_skip_backlog(copy) && can_log_whole_state(&copy.state) {
             self.headroom_waiting_since = self.waiting_since;
             self.send_message(environment, Lane::Data, ToBackup::UseHeadroom);
         }

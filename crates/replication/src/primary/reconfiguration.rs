@@ -22,6 +22,8 @@ const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_REPLACEMENT_BACKOFF_COUNT: u32 = 2;
 /// The timeout is at least this many local syncs, because an entry waits for up to two on a disk that is just as slow.
 const REPLACEMENT_SYNC_COUNT: u32 = 3;
+/// The limit on that minimum. One hung sync would otherwise delay the replacements, while the blocked shard syncs no more.
+const MAX_SYNC_ALLOWANCE: Duration = Duration::from_secs(12);
 const SLOW_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A member stops being one when its drain ends.
@@ -290,7 +292,8 @@ impl Primary {
         let is_stalled = |follower: &&Follower| {
             // A learner that has part of a snapshot is probably writing a checkpoint, and a substitute would start over.
             let timeout = REPLACEMENT_TIMEOUT * 4u32.pow(self.replacement_count.max(follower.is_installing().into()));
-            let timeout = timeout.max(REPLACEMENT_SYNC_COUNT * self.get_local_latency(environment.context.now));
+            let sync_allowance = REPLACEMENT_SYNC_COUNT * self.get_local_latency(environment.context.now);
+            let timeout = timeout.max(sync_allowance.min(MAX_SYNC_ALLOWANCE));
             follower.is_full() || (follower.is_stalled && follower.get_waiting_time(environment.context.now) >= timeout)
         };
         if let Some(follower) = target.iter().filter_map(|&endpoint| self.find_follower(endpoint)).find(is_stalled) {

@@ -15,6 +15,7 @@ pub use imported_rows::IMPORTED_ROW_INDEX;
 pub(crate) use receiver::SnapshotReceiver;
 pub(crate) use sender::SnapshotSender;
 
+use crate::StateMachine;
 use crate::log::LogHistory;
 use bytes::Bytes;
 use listcast_storage::{KeyRange, Row};
@@ -23,7 +24,12 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// While checkpoints are slow, a state up to this size is written to the write-ahead log with all its records, in one step.
-pub(crate) const MAX_WHOLE_STATE_BYTES: u64 = 1 << 20;
+const MAX_WHOLE_STATE_BYTES: u64 = 1 << 20;
+
+/// Returns whether a snapshot of `state` can be durable without a checkpoint. A replay would not repeat requests for erasure.
+pub(crate) fn can_log_whole_state(state: &impl StateMachine) -> bool {
+    state.estimate_record_bytes() <= MAX_WHOLE_STATE_BYTES && !state.may_omit_erased_keys(None)
+}
 
 #[derive(Serialize, Deserialize)]
 enum Item {

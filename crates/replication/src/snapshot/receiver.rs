@@ -4,7 +4,7 @@
 //! write-ahead log does.
 
 use super::imported_rows::{IMPORTED_ROW_INDEX, RowDigestReceiver};
-use super::{Item, MAX_WHOLE_STATE_BYTES, STAGING_COST_BYTES, STEP_BYTES, Summary, compute_digest};
+use super::{Item, STAGING_COST_BYTES, STEP_BYTES, Summary, can_log_whole_state, compute_digest};
 use crate::StateMachine;
 use crate::copy::{ShardCopy, get_shard_keys};
 use crate::environment::Environment;
@@ -187,9 +187,7 @@ impl<M: StateMachine> SnapshotReceiver<M> {
         let is_whole = environment.host.was_checkpoint_slow
             && environment.context.directory.is_version_6_active()
             && environment.storage.has_headroom()
-            && state.estimate_record_bytes() <= MAX_WHOLE_STATE_BYTES
-            // A replay would not repeat the requests for erasure.
-            && !state.may_omit_erased_keys(None);
+            && can_log_whole_state(&state);
         let logged_copy = old_copy.filter(|old_copy| {
             imported_rows.is_none()
                 && (old_copy.may_lack_reserve(environment) || (is_whole && old_copy.has_checkpoint(environment)))
