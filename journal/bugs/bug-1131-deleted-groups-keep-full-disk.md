@@ -14,7 +14,7 @@
 | Leave the drop to the group's next review | Not built. That takes up to a minute per part, and a review waits for a returning peer, which may wait for the overdraft |
 | An entry that drops the locators without reading the pages | Not built. It changes the format, and a notice needs the peer's ID |
 
-**Cost.** None outside such deletions. On three full disks of 64 MiB, 1.27 million memberships of 10,000 peers were dropped within 21 s, and so were 1.13 million of distinct peers. Calls took up to 0.12 s meanwhile (measured, one run each). Until the last member is dropped, creations get `storage_full` now and then, also on a disk that had a little room before: 2 to 8 of 13 in about 7 s, in three runs with a quota of 16 MiB, and none afterwards. By reading, each checkpoint rewrites all buckets of locators, whose old records stay until a compaction. The expected failure demanded a creation once half of the members were dropped, which failed in 3 of 6 runs, so the test now demands that all are dropped, and a creation after that.
+**Cost.** None outside such deletions. On three full disks of 64 MiB, 1.27 million memberships of 10,000 peers were dropped within 21 s, and so were 1.13 million of distinct peers. Calls took up to 0.12 s meanwhile (measured, one run each). Until the last member is dropped, creations and sends to other groups get `storage_full` now and then, also on a disk that had a little room before: 2 to 8 of 13 in about 7 s, in three runs with a quota of 16 MiB, and none afterwards. By reading, each checkpoint rewrites all buckets of locators, whose old records stay until a compaction. The expected failure demanded a creation once half of the members were dropped, which failed in 3 of 6 runs, so the test now demands that all are dropped, and a creation after that.
 
 **Limit,** by reading. The batches wait while returning peers have taken the whole overdraft. A member with several unconfirmed memberships can stay in memory for seven more periods, and takes its part of the overdraft.
 
