@@ -25,3 +25,19 @@ $bench --node-cpus 0-2 --duration 3s --nodes 5 --rate 48829 --overload 10 --sepa
 | | Delivery p99 outside the busiest group, ms | 1,000 | 754; 967; 819 | 1,049; 1,442; 836 |
 
 Three times the peak was not measured. What stands in the way is in the entries on [the threads](thread-start.md), [the heap](loaded-heap.md), [the stages of a send](send-stages.md) and [refusals](cheap-refusals.md).
+
+## What all fixes cost
+
+Three alternating runs of 544b929d and e4544f7d, which has every fix of 0.6.0. Both are release builds without link-time optimization, on five nodes with the first command above. Every send was acknowledged, and every delivery was right.
+
+| Rate | Figure | 544b929d | e4544f7d |
+|---|---|---|---|
+| 20,000 sends/s | Node CPU per send, µs | 473; 470; 474 | 309; 286; 284 |
+| | p50, ms | 3.7; 3.8; 3.6 | 3.7; 3.2; 3.3 |
+| | p99, ms | 6.0; 6.1; 5.6 | 6.8; 6.8; 6.1 |
+| 150,000 sends/s | Node CPU per send, µs | 94.0; 94.8; 94.9 | 95.1; 95.1; 95.3 |
+| | p50, ms | 10.5; 9.7; 9.5 | 9.7; 9.5; 10.5 |
+| | p99, ms | 45; 60; 48 | 92; 23; 32 |
+
+A light load takes 39% less CPU time, for about 0.7 ms more at the p99. Near saturation, the difference is under 1% of the CPU time, and the p99 varies more between runs than between the builds.
+An earlier series of the same runs was repeated, because its virtual CPUs had waited for 80 to 126 s in each run of 20 s. At the higher rate, it had acknowledged 77, 58 and 95% with 544b929d, and 86, 89 and 89% with e4544f7d.
