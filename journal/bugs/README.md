@@ -727,6 +727,7 @@ Each entry records one bug: its cause, the fix, and the options that lost. The o
 | 1576 | [A repetition right after a change of the namespaces is saved twice](bug-1576-repetition-during-a-namespace-change.md) |
 | 1577 | [A removal that is repeated without the DUP flag erases a later value](bug-1577-removal-repeated-without-dup.md) |
 | 1578 | [The records of dropped publications fill a disk at its limit](bug-1578-refused-sends-fill-a-disk.md) |
+| 1579 | [An unsubscribed filter gets its last messages without its retained value](bug-1579-unsubscribe-drops-waiting-value.md) |
 | 1601 | [A refused send dropped history](bug-1601-refused-send-drops-history.md) |
 | 1602 | [Lowering `max_bytes` dropped the whole history, or left it above the limit](bug-1602-max-bytes-drops-whole-history.md) |
 | 1603 | [A message was dropped at its last ack, although its group had a history](bug-1603-history-counts-from-send.md) |
