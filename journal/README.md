@@ -179,6 +179,7 @@ The [bugs](bugs/README.md) have an index of their own. `journal/write_index.py` 
 - [The intermittent tests of 0.6.0](intermittent-tests-0.6.0.md)
 - [Failures of other systems](known-pitfalls.md)
 - [The last check of the promises for 0.5.0](last-check-0.5.0.md)
+- [The last check of the promises for 0.6.0](last-check-0.6.0.md)
 - [The last review of 0.5.0](last-review-0.5.0.md)
 - [Network faults on real processes](network-faults.md)
 - [Overflow checks in release builds](overflow-checks.md)
